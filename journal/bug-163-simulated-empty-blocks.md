@@ -12,7 +12,7 @@ A simulation carries the hash from block to block, so each takes one. Beyond 16 
 The blocks and the calls' logs also count towards the reply's size, so a large one waits for its client's debt and for a turn, as in [bug 166](bug-166-calls-that-revert-with-much-data.md).
 
 ## Tests
-`TestManySimulatedBlocksWaitForTheirClientsDebtAndKeepTheirHashes`, in `internal/gateway/ethapi`, on a fake clock. In the tester's flood the other client's longest wait is now 53 ms, and 278 ms at 900 requests a second.
+`TestManySimulatedBlocksWaitForTheirClientsDebtAndKeepTheirHashes`, in `internal/gateway/ethapi/calls`, on a fake clock. In the tester's flood the other client's longest wait is now 53 ms, and 278 ms at 900 requests a second.
 
 ## Cost
 A client's long simulations wait for its earlier costly reads, and it gets about one core for them. No format or message changed.

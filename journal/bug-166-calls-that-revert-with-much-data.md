@@ -12,7 +12,7 @@ A call, estimate, filled transaction or simulation whose reply has over 64 KiB w
 A message has only the first 4 KiB of a reason. The error's `data` is whole.
 
 ## Tests
-`TestAnEstimateThatRevertsWithMuchDataWaitsForItsClientsDebt` and `TestARevertsMessageHasOnlyTheStartOfALongReason`, in `internal/gateway/ethapi`.
+`TestAnEstimateThatRevertsWithMuchDataWaitsForItsClientsDebt` and `TestARevertsMessageHasOnlyTheStartOfALongReason`, in `internal/gateway/ethapi/calls`.
 In the tester's floods the other client's longest wait is now 77 ms, and the gateway's peak 1.3 GB.
 
 ## Cost

@@ -13,7 +13,7 @@ The limit unwinds the run by a panic, so the tracer never hears of the transacti
 `debug_traceCall` still gives the error, as `eth_call` does. So does `prestateTracer`, which would have to hold all those codes: that is the bound of [bug 245](bug-245-a-trace-stops-indexers.md).
 
 ## Tests
-`TestATransactionThatFailedForItsCodesHasATrace`, in `gateway/ethapi`, lost only its mark. `TestTheTraceOfATransactionThatFailedForItsCodesShowsNoEffect` checks what the trace says.
+`TestATransactionThatFailedForItsCodesHasATrace`, in `gateway/ethapi/traces`, lost only its mark. `TestTheTraceOfATransactionThatFailedForItsCodesShowsNoEffect` checks what the trace says.
 
 ## Cost
 None.

@@ -14,7 +14,7 @@ Those goroutines recover too (`ethapi/survive.go`), and the call fails with "met
 
 ## Tests
 
-`TestAPanicOnAMethodsOtherGoroutinesFailsOnlyItsCall` in `internal/gateway/ethapi`.
+`TestAPanicOnAMethodsOtherGoroutinesFailsOnlyItsCall` in `internal/gateway/ethapi/calls`, and `TestAPanicInOneOfABlocksTracesFailsOnlyItsCall` in `traces` beside it.
 
 ## Cost
 

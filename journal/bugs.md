@@ -669,7 +669,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | While predictions kept being wrong, a long chain was confirmed one round trip at a time, with 30 questions about each attempt | Every question assumed the predicted inputs again. After four, the host now finds them itself | `weft-lab sim`, seed 4057 when it was found |
 | A slow entry was run again for each repeated question, and its answer always came too late | A speculation did not use the last one on the same inputs | `weft-lab sim`, seed 3986 when it was found |
 | A run that burnt a million gas and was then cut short, as at another gateway's key, cost its client almost nothing | It was charged for its keys alone, since an aborted run did not say how far it had come | `go test ./internal/gateway/txpool -run TestARunThatIsCutShort` |
-| One `eth_simulateV1` with 2 MB of overridden code kept a core for 14 s, and never reached the slow class | The code was hashed again for each of 2,300 calls, and a call is charged by its gas at most | `go test ./internal/gateway/ethapi -run TestOverriddenCode` |
+| One `eth_simulateV1` with 2 MB of overridden code kept a core for 14 s, and never reached the slow class | The code was hashed again for each of 2,300 calls, and a call is charged by its gas at most | `go test ./internal/gateway/ethapi/calls -run TestOverriddenCode` |
 | Cheap calls that read hundreds of keys each could make hosts look up millions a second. Found by reading | Only their time at the gateway was counted | `go test ./internal/gateway/dryrun -run TestCallsPay` |
 | 100 mints a second that were void on purpose made other people's mints wait for 1 to 5 s | Each void spoiled all that had been predicted on top of it, and nothing was charged for that. After a few, others now wait for that client's outcomes instead | `go test ./internal/gateway/txpool -run TestMintsThatAreVoid` |
 | A new client's light call took over a second on a gateway with one core | The slow class always had that core first; and the first question about the sender's nonce was put off by half the time that the call had waited for it | `weft-lab sim`, seed 9281 when it was found |

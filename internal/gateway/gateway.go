@@ -13,6 +13,9 @@ import (
 	"weft.dev/weft/internal/gateway/console"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/ethapi"
+	"weft.dev/weft/internal/gateway/ethapi/calls"
+	"weft.dev/weft/internal/gateway/ethapi/explorer"
+	"weft.dev/weft/internal/gateway/ethapi/traces"
 	"weft.dev/weft/internal/gateway/filters"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/quota"
@@ -39,7 +42,10 @@ func Run(ctx context.Context, env *node.Env) error {
 	installed := filters.New(env.Self.Name, env.Network, env.Cluster.Limits.WithDefaults().Filters)
 	installed.Serve(env.Server)
 	pipeline := submit.New(ctx, env, runner, meter)
-	api, err := ethapi.New(env.Cluster, env.Network, runner, pipeline, installed, env.Metrics)
+	backend := ethapi.New(env.Cluster, env.Network, runner, pipeline, installed, env.Metrics)
+	engine := calls.Engine{Backend: backend}
+	replayer := traces.Replayer{Engine: engine}
+	api, err := backend.API(calls.Namespaces(engine), traces.Namespaces(replayer), explorer.Namespaces(replayer))
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,8 @@
 // Package ethapi gives the network Ethereum's JSON-RPC methods, and a few of its own.
 //
+// It has the reads of blocks, logs and state, the sends, and what all methods share: the Backend, the names of blocks, and the JSON
+// of transactions and receipts. The packages calls, traces and explorer build on that, in this order, and add the other methods.
+//
 // It only translates: package chain reads the log, dryrun the state, and submit
 // sends. docs/differences.md lists what a client can tell apart from Ethereum.
 package ethapi
@@ -38,22 +41,23 @@ type Pipeline interface {
 	GoLatest(done func(*protocol.Head, error))
 }
 
-// A backend is what the namespaces share. Their exported methods are the API.
-type backend struct {
-	chainID  uint64
-	limits   cluster.Limits
-	network  *peers.Network
-	chain    *chain.Chain
-	runner   *dryrun.Runner
+// A Backend is what the namespaces share. They embed it, and their own exported methods are the API. None may have the name of one of its methods.
+type Backend struct {
+	file     *cluster.File
+	ChainID  uint64
+	Limits   cluster.Limits
+	Network  *peers.Network
+	Chain    *chain.Chain
+	Runner   *dryrun.Runner
 	pipeline Pipeline
 	filters  *filters.Registry
 	hub      *subscriptions.Hub
 	large    *share.Turns
-	work     *share.Work
+	Work     *share.Work
 	fresh    freshReceipts
 	// largeReceipts are those of sends. A read may wait for a group during its turn, so they do not share large.
 	largeReceipts *share.Turns
-	largeOutputs  *share.Turns // likewise
+	LargeOutputs  *share.Turns // likewise
 	listing       *share.Turns // of the pool's transactions
 }
 
@@ -74,8 +78,8 @@ const largeReceiptsAtOnce = 2
 
 // awaitRoom takes a turn at building a large reply. It lasts until the call's context ends.
 // All clients share those turns, so the caller must not wait behind its client's other work afterwards: neither for its debt, nor for a core.
-func (b *backend) awaitRoom(ctx context.Context) error {
-	if err := b.awaitDebt(ctx); err != nil {
+func (b *Backend) awaitRoom(ctx context.Context) error {
+	if err := b.AwaitDebt(ctx); err != nil {
 		return err
 	}
 	return b.large.Take(ctx, identity.Of(ctx))
@@ -84,66 +88,74 @@ func (b *backend) awaitRoom(ctx context.Context) error {
 // largeJSONBytes is how long the reply to a call may be, and still be encoded at once.
 const largeJSONBytes = 64 << 10
 
-// awaitEncoding comes before a call's result is encoded, which may take far longer than its run, and makes many copies. If that is large,
+// AwaitEncoding comes before a call's result is encoded, which may take far longer than its run, and makes many copies. If that is large,
 // it waits until the client has paid for what it has reserved, and then takes a turn. The caller waits for nothing afterwards.
-func (b *backend) awaitEncoding(ctx context.Context, jsonBytes int) error {
+func (b *Backend) AwaitEncoding(ctx context.Context, jsonBytes int) error {
 	if jsonBytes <= largeJSONBytes {
 		return nil
 	}
-	if err := b.awaitDebt(ctx); err != nil {
+	if err := b.AwaitDebt(ctx); err != nil {
 		return err
 	}
-	return b.largeOutputs.Take(ctx, identity.Of(ctx))
+	return b.LargeOutputs.Take(ctx, identity.Of(ctx))
 }
 
-// awaitDebt waits until the client has paid for its earlier costly reads.
-func (b *backend) awaitDebt(ctx context.Context) error { return b.work.Pay(ctx, identity.Of(ctx), 0) }
+// AwaitDebt waits until the client has paid for its earlier costly reads.
+func (b *Backend) AwaitDebt(ctx context.Context) error { return b.Work.Pay(ctx, identity.Of(ctx), 0) }
 
 type (
-	eth     struct{ *backend }
-	debug   struct{ *backend }
-	weft    struct{ *backend }
-	net     struct{ *backend }
+	Eth     struct{ *Backend }
+	debug   struct{ *Backend }
+	weft    struct{ *Backend }
+	net     struct{ *Backend }
 	web3    struct{}
 	modules map[string]string // each namespace's version
 	hardhat struct{ file *cluster.File }
 )
 
-// New returns the methods, for a jsonrpc.Server.
-func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry, metrics promauto.Factory) (jsonrpc.API, error) {
+// New returns a gateway's Backend.
+func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline Pipeline, installed *filters.Registry, metrics promauto.Factory) *Backend {
 	limits, work := file.Limits.WithDefaults(), share.NewWork(costlyAtOnce)
-	b := &backend{
-		chainID:  file.ChainID,
-		limits:   limits,
-		network:  n,
-		chain:    chain.New(n, work),
-		work:     work,
-		runner:   runner,
+	b := &Backend{
+		file:     file,
+		ChainID:  file.ChainID,
+		Limits:   limits,
+		Network:  n,
+		Chain:    chain.New(n, work),
+		Work:     work,
+		Runner:   runner,
 		pipeline: pipeline,
 		filters:  installed,
 		large:    share.NewTurns(largeAtOnce),
 
 		largeReceipts: share.NewTurns(largeReceiptsAtOnce),
-		largeOutputs:  share.NewTurns(largeAtOnce),
+		LargeOutputs:  share.NewTurns(largeAtOnce),
 		listing:       share.NewTurns(1),
 	}
-	b.chain.GenesisBlock = file.GenesisBlock
+	b.Chain.GenesisBlock = file.GenesisBlock
 	b.hub = subscriptions.NewHub(subscriptions.Config{
-		Source: b.chain, Grown: pipeline.Grown(), EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
+		Source: b.Chain, Grown: pipeline.Grown(), EncodeEvent: encodeEvent, EncodeHeader: encodeHeader,
 		MemoryBytes: limits.HeldBytes, BacklogBytes: limits.ReplyBytes, FewSubscriptions: fewSubscriptions, Silence: longestSilence, Metrics: metrics,
 	})
-	reads := jsonrpc.Methods{}
-	namespaces := map[string]any{"eth": eth{b}, "debug": debug{b}, "weft": weft{b}, "txpool": pool{b}, "net": net{b}, "web3": web3{}}
-	namespaces["ots"], namespaces["erigon"], namespaces["trace"] = ots{b}, erigon{b}, flat{b}
-	if file.ChainID == cluster.DevChainID {
-		namespaces["hardhat"] = hardhat{file}
+	return b
+}
+
+// Namespaces has the receivers of some methods, by the names of their namespaces.
+type Namespaces map[string]any
+
+// API returns this package's methods and the others, for a jsonrpc.Server.
+func (b *Backend) API(others ...Namespaces) (jsonrpc.API, error) {
+	reads, modules := jsonrpc.Methods{}, modules{}
+	own := Namespaces{"eth": Eth{b}, "debug": debug{b}, "weft": weft{b}, "txpool": pool{b}, "net": net{b}, "web3": web3{}, "rpc": modules}
+	if b.ChainID == cluster.DevChainID {
+		own["hardhat"] = hardhat{b.file}
 	}
-	modules := modules{}
-	namespaces["rpc"] = modules
-	for name, methods := range namespaces {
-		modules[name] = "1.0"
-		if err := reads.RegisterName(name, methods); err != nil {
-			return jsonrpc.API{}, err
+	for _, some := range append(others, own) {
+		for name, methods := range some {
+			modules[name] = "1.0"
+			if err := reads.RegisterName(name, methods); err != nil {
+				return jsonrpc.API{}, err
+			}
 		}
 	}
 	return jsonrpc.API{
@@ -152,28 +164,28 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		Streamed:  streamed,
 		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
 		Subscribe: b.subscribe,
-		Work:      work,
+		Work:      b.Work,
 	}, nil
 }
 
 func (m modules) Modules() map[string]string { return m }
 
-func (e eth) ChainId() hexutil.Uint64 { return hexutil.Uint64(e.chainID) }
+func (e Eth) ChainId() hexutil.Uint64 { return hexutil.Uint64(e.ChainID) }
 
 // Accounts is empty: a gateway holds no keys.
-func (eth) Accounts() []common.Address { return []common.Address{} }
+func (Eth) Accounts() []common.Address { return []common.Address{} }
 
 // Syncing is false: a gateway has nothing to catch up on.
-func (eth) Syncing() bool { return false }
+func (Eth) Syncing() bool { return false }
 
-func (eth) Coinbase() common.Address { return common.Address{} }
+func (Eth) Coinbase() common.Address { return common.Address{} }
 
-func (n net) Version() string { return strconv.FormatUint(n.chainID, 10) }
+func (n net) Version() string { return strconv.FormatUint(n.ChainID, 10) }
 
 func (net) Listening() bool { return true }
 
 func (n net) PeerCount() hexutil.Uint {
-	return hexutil.Uint(len(n.network.Others(n.network.Members())))
+	return hexutil.Uint(len(n.Network.Others(n.Network.Members())))
 }
 
 func (web3) ClientVersion() string {

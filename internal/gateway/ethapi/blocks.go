@@ -21,8 +21,8 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// A header is a types.Header with its hash and its last position. Its fields that are always zero are not copied.
-type header struct {
+// A Header is a types.Header with its hash and its last position. Its fields that are always zero are not copied.
+type Header struct {
 	Number       hexutil.Uint64 `json:"number"`
 	Hash         common.Hash    `json:"hash"`
 	ParentHash   common.Hash    `json:"parentHash"`
@@ -50,8 +50,8 @@ type header struct {
 	ExcessBlobGas hexutil.Uint64   `json:"excessBlobGas"`
 }
 
-type block struct {
-	header
+type Block struct {
+	Header
 	Transactions    []any          `json:"transactions"` // hashes, or *transaction
 	Uncles          [0]common.Hash `json:"uncles"`
 	Withdrawals     [0]struct{}    `json:"withdrawals"`
@@ -60,10 +60,10 @@ type block struct {
 	TotalDifficulty hexutil.Uint64 `json:"totalDifficulty"`
 }
 
-func newHeader(b *chain.Span) header { return headerOf(b.Ancestry.Header(), b.Ancestry.Hash(), b.Last) }
+func NewHeader(b *chain.Span) Header { return HeaderOf(b.Ancestry.Header(), b.Ancestry.Hash(), b.Last) }
 
-func headerOf(h *types.Header, hash common.Hash, last entry.Position) header {
-	return header{
+func HeaderOf(h *types.Header, hash common.Hash, last entry.Position) Header {
+	return Header{
 		Number: hexutil.Uint64(h.Number.Uint64()), Hash: hash, ParentHash: h.ParentHash, Timestamp: hexutil.Uint64(h.Time),
 		LastPosition: hexutil.Uint64(last), GasLimit: hexutil.Uint64(h.GasLimit), LogsBloom: h.Bloom, MixHash: h.MixDigest,
 		TransactionsRoot: h.TxHash, ReceiptsRoot: h.ReceiptHash, UnclesHash: h.UncleHash,
@@ -74,42 +74,42 @@ func headerOf(h *types.Header, hash common.Hash, last entry.Position) header {
 // smallBlock is how many transactions a reply may hold without counting as large.
 const smallBlock = 16
 
-// partTransactions is how many of a large block's transactions are held at a time.
-const partTransactions = 32
+// PartTransactions is how many of a large block's transactions are held at a time.
+const PartTransactions = 32
 
-// block returns the block that r names, without the signed bytes, or nil.
-func (b *backend) block(ctx context.Context, r blockRef) (*chain.Block, error) {
-	head, number, err := b.number(ctx, r)
+// FindBlock returns the block that r names, without the signed bytes, or nil.
+func (b *Backend) FindBlock(ctx context.Context, r BlockRef) (*chain.Block, error) {
+	head, number, err := b.NumberOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return b.chain.Block(ctx, head, number)
+	return b.Chain.Block(ctx, head, number)
 }
 
-// inParts gives do all a block's transactions with their signed bytes, in order. Nothing bounds those, so if
+// InParts gives do all a block's transactions with their signed bytes, in order. Nothing bounds those, so if
 // they are over wholeBytes, or have no room in the reply, it gives a few at a time. do must then make room for what it keeps.
-func (b *backend) inParts(ctx context.Context, head chain.Head, number uint64, wholeBytes int, do func(part []protocol.Summary, isWhole bool) error) error {
-	found, err := b.chain.FullBlockWithin(ctx, head, number, wholeBytes)
+func (b *Backend) InParts(ctx context.Context, head chain.Head, number uint64, wholeBytes int, do func(part []protocol.Summary, isWhole bool) error) error {
+	found, err := b.Chain.FullBlockWithin(ctx, head, number, wholeBytes)
 	if found != nil {
 		return do(found.Transactions, true)
 	} else if !errors.Is(err, chain.ErrLargeBlock) {
 		return cmp.Or(err, errNoBlock)
 	}
-	return b.inPartsFrom(ctx, head, number, 0, do)
+	return b.InPartsFrom(ctx, head, number, 0, do)
 }
 
-// inPartsFrom gives do a few at a time, from an index on.
-func (b *backend) inPartsFrom(ctx context.Context, head chain.Head, number uint64, index int, do func(part []protocol.Summary, isWhole bool) error) error {
-	found, err := b.chain.Block(ctx, head, number)
+// InPartsFrom gives do a few at a time, from an index on.
+func (b *Backend) InPartsFrom(ctx context.Context, head chain.Head, number uint64, index int, do func(part []protocol.Summary, isWhole bool) error) error {
+	found, err := b.Chain.Block(ctx, head, number)
 	if found == nil {
 		return cmp.Or(err, errNoBlock)
 	}
-	size := min(max(b.limits.ReplyBytes/16/evm.MaxTxBytes, 1), partTransactions)
-	if err := share.Reserve(ctx, min(size*evm.MaxTxBytes, b.limits.ReplyBytes/16)); err != nil {
+	size := min(max(b.Limits.ReplyBytes/16/evm.MaxTxBytes, 1), PartTransactions)
+	if err := share.Reserve(ctx, min(size*evm.MaxTxBytes, b.Limits.ReplyBytes/16)); err != nil {
 		return err
 	}
 	for part := range slices.Chunk(found.Transactions[index:], size) {
-		if part, err = b.chain.WithRaw(ctx, part); err == nil {
+		if part, err = b.Chain.WithRaw(ctx, part); err == nil {
 			err = do(part, false)
 		}
 		if err != nil {
@@ -119,19 +119,19 @@ func (b *backend) inPartsFrom(ctx context.Context, head chain.Head, number uint6
 	return nil
 }
 
-// incidentalBytes bounds the signed bytes that are held together for a reply that does not have them.
-func (b *backend) incidentalBytes() int { return b.limits.ReplyBytes / 8 }
+// IncidentalBytes bounds the signed bytes that are held together for a reply that does not have them.
+func (b *Backend) IncidentalBytes() int { return b.Limits.ReplyBytes / 8 }
 
 // A streamer returns the stream of a block's result.
 type streamer func(chain.Head, *chain.Block) jsonrpc.Stream
 
 // fullBlock is block, and also gives the transactions to do, as inParts does. Unless stream is nil, that is the call's jsonrpc.OrStream.
-func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, stream streamer, do func(part []protocol.Summary, isWhole bool) error) (*chain.Block, error) {
-	head, number, err := b.number(ctx, r)
+func (b *Backend) fullBlock(ctx context.Context, r BlockRef, wholeBytes int, stream streamer, do func(part []protocol.Summary, isWhole bool) error) (*chain.Block, error) {
+	head, number, err := b.NumberOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	found, err := b.chain.Block(ctx, head, number)
+	found, err := b.Chain.Block(ctx, head, number)
 	if found == nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, str
 		return found, do(found.Transactions, true)
 	}
 	needsRoom := len(found.Transactions) > smallBlock
-	return found, b.inParts(ctx, head, number, wholeBytes, func(part []protocol.Summary, isWhole bool) error {
+	return found, b.InParts(ctx, head, number, wholeBytes, func(part []protocol.Summary, isWhole bool) error {
 		if needsRoom {
 			if err := b.awaitRoom(ctx); err != nil {
 				return err
@@ -154,22 +154,22 @@ func (b *backend) fullBlock(ctx context.Context, r blockRef, wholeBytes int, str
 }
 
 // BlockNumber is never below a receipt's block, so it waits if the open block has a transaction.
-func (e eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
-	head, err := e.chain.Head(ctx)
+func (e Eth) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
+	head, err := e.Chain.Head(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return hexutil.Uint64(head.Number()), e.chain.AwaitEnd(ctx, head, head.Number())
+	return hexutil.Uint64(head.Number()), e.Chain.AwaitEnd(ctx, head, head.Number())
 }
 
-func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*block, error) {
+func (e Eth) GetBlockByNumber(ctx context.Context, r BlockRef, full *bool) (*Block, error) {
 	var found *chain.Block
 	var err error
 	transactions := []any{}
-	if orZero(full) {
+	if OrZero(full) {
 		found, err = e.fullBlock(ctx, r, limits.ListBytes, e.streamFullBlock, func(part []protocol.Summary, isWhole bool) error {
 			for i := range part {
-				tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
+				tx, err := NewTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
 				if err == nil && !isWhole {
 					err = share.Reserve(ctx, 2*len(part[i].Raw))
 				}
@@ -180,7 +180,7 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 			}
 			return nil
 		})
-	} else if found, err = e.block(ctx, r); found != nil {
+	} else if found, err = e.FindBlock(ctx, r); found != nil {
 		for i := range found.Transactions {
 			transactions = append(transactions, &found.Transactions[i].Hash)
 		}
@@ -188,63 +188,63 @@ func (e eth) GetBlockByNumber(ctx context.Context, r blockRef, full *bool) (*blo
 	if found == nil || err != nil {
 		return nil, err
 	}
-	return newBlock(found, transactions), nil
+	return NewBlock(found, transactions), nil
 }
 
-func newBlock(found *chain.Block, transactions []any) *block {
-	return &block{header: newHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: transactions}
+func NewBlock(found *chain.Block, transactions []any) *Block {
+	return &Block{Header: NewHeader(&found.Span), TotalGasUsed: hexutil.Uint64(found.GasUsed), Transactions: transactions}
 }
 
 // spanOrNil returns the block that r names, without its list of transactions. That needs no host.
-func (b *backend) spanOrNil(ctx context.Context, r blockRef) (*chain.Span, error) {
-	head, number, err := b.number(ctx, r)
+func (b *Backend) spanOrNil(ctx context.Context, r BlockRef) (*chain.Span, error) {
+	head, number, err := b.NumberOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return b.chain.Span(ctx, head, number)
+	return b.Chain.Span(ctx, head, number)
 }
 
-func (e eth) GetHeaderByNumber(ctx context.Context, r blockRef) (*header, error) {
-	if r.kind == pending { // as the standard says
+func (e Eth) GetHeaderByNumber(ctx context.Context, r BlockRef) (*Header, error) {
+	if r.Kind == Pending { // as the standard says
 		return nil, nil
 	}
 	span, err := e.spanOrNil(ctx, r)
 	if span == nil || err != nil {
 		return nil, err
 	}
-	return new(newHeader(span)), nil
+	return new(NewHeader(span)), nil
 }
 
-func (e eth) GetHeaderByHash(ctx context.Context, hash common.Hash) (*header, error) {
-	return e.GetHeaderByNumber(ctx, hashRef(hash))
+func (e Eth) GetHeaderByHash(ctx context.Context, hash common.Hash) (*Header, error) {
+	return e.GetHeaderByNumber(ctx, HashRef(hash))
 }
 
-func (e eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (*block, error) {
-	return e.GetBlockByNumber(ctx, hashRef(hash), full)
+func (e Eth) GetBlockByHash(ctx context.Context, hash common.Hash, full *bool) (*Block, error) {
+	return e.GetBlockByNumber(ctx, HashRef(hash), full)
 }
 
-func (e eth) GetBlockTransactionCountByNumber(ctx context.Context, r blockRef) (*hexutil.Uint, error) {
-	found, err := e.block(ctx, r)
+func (e Eth) GetBlockTransactionCountByNumber(ctx context.Context, r BlockRef) (*hexutil.Uint, error) {
+	found, err := e.FindBlock(ctx, r)
 	if found == nil {
 		return nil, err
 	}
 	return new(hexutil.Uint(len(found.Transactions))), nil
 }
 
-func (e eth) GetBlockTransactionCountByHash(ctx context.Context, hash common.Hash) (*hexutil.Uint, error) {
-	return e.GetBlockTransactionCountByNumber(ctx, hashRef(hash))
+func (e Eth) GetBlockTransactionCountByHash(ctx context.Context, hash common.Hash) (*hexutil.Uint, error) {
+	return e.GetBlockTransactionCountByNumber(ctx, HashRef(hash))
 }
 
 // hashAt returns that of a block's transaction, or nil.
-func (b *backend) hashAt(ctx context.Context, r blockRef, index hexutil.Uint64) (*common.Hash, error) {
-	found, err := b.block(ctx, r)
+func (b *Backend) hashAt(ctx context.Context, r BlockRef, index hexutil.Uint64) (*common.Hash, error) {
+	found, err := b.FindBlock(ctx, r)
 	if found == nil || uint64(index) >= uint64(len(found.Transactions)) {
 		return nil, err
 	}
 	return &found.Transactions[index].Hash, nil
 }
 
-func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*transaction, error) {
+func (e Eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r BlockRef, index hexutil.Uint64) (*Transaction, error) {
 	hash, err := e.hashAt(ctx, r, index)
 	if hash == nil {
 		return nil, err
@@ -252,34 +252,34 @@ func (e eth) GetTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef
 	return e.GetTransactionByHash(ctx, *hash)
 }
 
-func (e eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*transaction, error) {
-	return e.GetTransactionByBlockNumberAndIndex(ctx, hashRef(hash), index)
+func (e Eth) GetTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*Transaction, error) {
+	return e.GetTransactionByBlockNumberAndIndex(ctx, HashRef(hash), index)
 }
 
 // GetBlockReceipts leaves out long reasons if the block has no room for them beside its logs.
-func (e eth) GetBlockReceipts(ctx context.Context, r blockRef) ([]receipt, error) {
+func (e Eth) GetBlockReceipts(ctx context.Context, r BlockRef) ([]Receipt, error) {
 	stream := func(head chain.Head, found *chain.Block) jsonrpc.Stream {
-		return e.streamBlock(head, found.Number, e.encodeReceipts)
+		return e.StreamBlock(head, found.Number, e.encodeReceipts)
 	}
 	all, err := e.blockReceipts(ctx, r, stream)
 	reasons := share.Optional(ctx)
 	if err == nil && reasons.Load() > 0 {
-		err = share.Reserve(ctx, len(all)*bareReceiptBytes)
+		err = share.Reserve(ctx, len(all)*BareReceiptBytes)
 	}
 	if limit, _ := errors.AsType[share.LimitError](err); limit.Bytes == 0 || reasons.Load() == 0 {
 		return all, err
 	}
 	share.Unreserve(ctx)
-	reasons.Add(int64(e.limits.ReplyBytes))
+	reasons.Add(int64(e.Limits.ReplyBytes))
 	return e.blockReceipts(ctx, r, stream)
 }
 
-func (b *backend) blockReceipts(ctx context.Context, r blockRef, stream streamer) ([]receipt, error) {
-	all := []receipt{}
-	found, err := b.fullBlock(ctx, r, b.incidentalBytes(), stream, func(part []protocol.Summary, _ bool) error {
-		receipts, err := b.receipts(ctx, part)
+func (b *Backend) blockReceipts(ctx context.Context, r BlockRef, stream streamer) ([]Receipt, error) {
+	all := []Receipt{}
+	found, err := b.fullBlock(ctx, r, b.IncidentalBytes(), stream, func(part []protocol.Summary, _ bool) error {
+		receipts, err := b.ReceiptsOf(ctx, part)
 		for _, r := range receipts { // the reply needs only the type of all those bytes, and must not keep the rest in memory
-			r.tx.Raw, r.tx.Data, r.tx.AccessList, r.tx.Authorizations = []byte{r.tx.Raw[0]}, nil, nil, nil
+			r.Tx.Raw, r.Tx.Data, r.Tx.AccessList, r.Tx.Authorizations = []byte{r.Tx.Raw[0]}, nil, nil, nil
 		}
 		all = append(all, receipts...)
 		return err
@@ -287,7 +287,7 @@ func (b *backend) blockReceipts(ctx context.Context, r blockRef, stream streamer
 	if found == nil || err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(all, func(r receipt) bool { return r.omittedBytes > 0 }) { // so that it does not matter which came first
+	if slices.ContainsFunc(all, func(r Receipt) bool { return r.omittedBytes > 0 }) { // so that it does not matter which came first
 		for i := range all {
 			all[i].omitLongReason()
 		}
@@ -295,28 +295,28 @@ func (b *backend) blockReceipts(ctx context.Context, r blockRef, stream streamer
 	return all, nil
 }
 
-// receipts takes transactions with their signed bytes. Long revert reasons have two thirds of a reply for all the request's blocks, and are left out beyond that.
+// ReceiptsOf takes transactions with their signed bytes. Long revert reasons have two thirds of a reply for all the request's blocks, and are left out beyond that.
 // They cost little gas, and indexers that never read them would otherwise stop at such a block for good.
-func (b *backend) receipts(ctx context.Context, transactions []protocol.Summary) ([]receipt, error) {
-	receipts := make([]receipt, len(transactions))
-	outcomes, err := b.chain.Outcomes(ctx, transactions, func(i int, whole *entry.Outcome) *entry.Outcome {
+func (b *Backend) ReceiptsOf(ctx context.Context, transactions []protocol.Summary) ([]Receipt, error) {
+	receipts := make([]Receipt, len(transactions))
+	outcomes, err := b.Chain.Outcomes(ctx, transactions, func(i int, whole *entry.Outcome) *entry.Outcome {
 		r, size := &receipts[i], len(whole.Output)
-		if r.outcome = whole; size > limits.ShortReasonBytes && share.Optional(ctx).Add(int64(size)) > int64(b.limits.ReplyBytes/3) {
-			b.work.Charge(identity.Of(ctx), time.Duration(size)*share.ReplyByteCost) // it has been fetched
+		if r.Outcome = whole; size > limits.ShortReasonBytes && share.Optional(ctx).Add(int64(size)) > int64(b.Limits.ReplyBytes/3) {
+			b.Work.Charge(identity.Of(ctx), time.Duration(size)*share.ReplyByteCost) // it has been fetched
 			r.omitLongReason()
 		}
-		return r.outcome
+		return r.Outcome
 	})
 	if err != nil {
 		return nil, err
 	}
 	for i := range receipts {
 		summary := &transactions[i]
-		tx, err := decode(summary.Raw, summary.Sender, summary.Hash)
+		tx, err := DecodeSaved(summary.Raw, summary.Sender, summary.Hash)
 		if err != nil {
 			return nil, err
 		}
-		receipts[i].tx, receipts[i].place, receipts[i].outcome = tx, new(summary.Place), outcomes[i]
+		receipts[i].Tx, receipts[i].Place, receipts[i].Outcome = tx, new(summary.Place), outcomes[i]
 	}
 	return receipts, nil
 }

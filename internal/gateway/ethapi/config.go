@@ -28,7 +28,7 @@ type forks struct {
 }
 
 // Config has one fork: Osaka, from the genesis on.
-func (e eth) Config() forks {
-	id := forkid.NewID(evm.ChainConfig(e.chainID), types.NewBlockWithHeader(entry.Ancestry("").Header()), 0, 0)
-	return forks{Current: &fork{ChainID: hexutil.Uint64(e.chainID), ForkID: id.Hash[:], Precompiles: evm.PrecompilesByName()}}
+func (e Eth) Config() forks {
+	id := forkid.NewID(evm.ChainConfig(e.ChainID), types.NewBlockWithHeader(entry.Ancestry("").Header()), 0, 0)
+	return forks{Current: &fork{ChainID: hexutil.Uint64(e.ChainID), ForkID: id.Hash[:], Precompiles: evm.PrecompilesByName()}}
 }

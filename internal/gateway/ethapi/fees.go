@@ -23,12 +23,12 @@ const (
 const smallFeeBytes = 8 << 10
 
 // Gas is free.
-func (eth) GasPrice() hexutil.Uint64             { return 0 }
-func (eth) BaseFee() hexutil.Uint64              { return 0 }
-func (eth) MaxPriorityFeePerGas() hexutil.Uint64 { return 0 }
+func (Eth) GasPrice() hexutil.Uint64             { return 0 }
+func (Eth) BaseFee() hexutil.Uint64              { return 0 }
+func (Eth) MaxPriorityFeePerGas() hexutil.Uint64 { return 0 }
 
 // BlobBaseFee is what the opcode gives.
-func (eth) BlobBaseFee() hexutil.Uint64 { return 1 }
+func (Eth) BlobBaseFee() hexutil.Uint64 { return 1 }
 
 type feeHistory struct {
 	OldestBlock  hexutil.Uint64     `json:"oldestBlock"`
@@ -37,18 +37,18 @@ type feeHistory struct {
 	Reward       [][]hexutil.Uint64 `json:"reward,omitempty"`
 }
 
-func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest blockRef, percentiles *[]float64) (*feeHistory, error) {
-	head, last, err := e.number(ctx, newest)
+func (e Eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest BlockRef, percentiles *[]float64) (*feeHistory, error) {
+	head, last, err := e.NumberOf(ctx, newest)
 	if err != nil {
 		return nil, err
 	}
 	if last > head.Block {
 		return nil, errNoBlock
 	}
-	if err := e.chain.AwaitEnd(ctx, head, last); err != nil {
+	if err := e.Chain.AwaitEnd(ctx, head, last); err != nil {
 		return nil, err
 	}
-	n := min(uint64(count), last+1-e.chain.Earliest(), maxFeeBlocks)
+	n := min(uint64(count), last+1-e.Chain.Earliest(), maxFeeBlocks)
 	history := &feeHistory{OldestBlock: hexutil.Uint64(last + 1 - n), BaseFee: make([]hexutil.Uint64, n+1), GasUsedRatio: make([]float64, n)}
 	if percentiles != nil && len(*percentiles) > 0 {
 		if len(*percentiles) > maxPercentiles {
@@ -58,7 +58,7 @@ func (e eth) FeeHistory(ctx context.Context, count math.HexOrDecimal64, newest b
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid reward percentile: they must rise from 0 to 100")
 		}
 		if bytes := int(n) * len(*percentiles) * len(`"0x0",`); bytes > smallFeeBytes {
-			if err := e.work.Pay(ctx, identity.Of(ctx), time.Duration(bytes)*share.ReplyByteCost); err != nil {
+			if err := e.Work.Pay(ctx, identity.Of(ctx), time.Duration(bytes)*share.ReplyByteCost); err != nil {
 				return nil, err
 			}
 		}

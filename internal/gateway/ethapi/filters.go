@@ -40,8 +40,8 @@ const (
 )
 
 // NewFilter installs a filter for the events that are saved from now on.
-func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
-	head, err := e.chain.Head(ctx)
+func (e Eth) NewFilter(ctx context.Context, c criteria) (string, error) {
+	head, err := e.Chain.Head(ctx)
 	if err == nil {
 		err = e.resolveFeed(ctx, head, &c)
 	}
@@ -51,23 +51,23 @@ func (e eth) NewFilter(ctx context.Context, c criteria) (string, error) {
 	return e.install(ctx, c.query(), endOf(head))
 }
 
-func (e eth) NewBlockFilter(ctx context.Context) (string, error) {
-	head, err := e.chain.Head(ctx)
+func (e Eth) NewBlockFilter(ctx context.Context) (string, error) {
+	head, err := e.Chain.Head(ctx)
 	if err != nil {
 		return "", err
 	}
 	return e.install(ctx, nil, protocol.Watermark{Block: head.LastSealed()})
 }
 
-func (b *backend) install(ctx context.Context, logs *protocol.LogQuery, cursor protocol.Watermark) (string, error) {
+func (b *Backend) install(ctx context.Context, logs *protocol.LogQuery, cursor protocol.Watermark) (string, error) {
 	f := &filters.Filter{ID: jsonrpc.NewID(), Query: &protocol.FilterQuery{Client: identity.Of(ctx), Logs: logs}, Cursor: cursor}
-	if err := b.work.Pay(ctx, f.Query.Client, chain.RequestCost+time.Duration(f.Query.Bytes())*savedByteCost); err != nil {
+	if err := b.Work.Pay(ctx, f.Query.Client, chain.RequestCost+time.Duration(f.Query.Bytes())*savedByteCost); err != nil {
 		return "", filterError(err)
 	}
 	return f.ID, filterError(b.filters.Install(ctx, f))
 }
 
-func (e eth) UninstallFilter(ctx context.Context, id filterID) (bool, error) {
+func (e Eth) UninstallFilter(ctx context.Context, id filterID) (bool, error) {
 	err := e.filters.Remove(ctx, string(id))
 	if errors.Is(err, filters.ErrNotFound) {
 		return false, nil
@@ -75,7 +75,7 @@ func (e eth) UninstallFilter(ctx context.Context, id filterID) (bool, error) {
 	return err == nil, filterError(err)
 }
 
-func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
+func (e Eth) GetFilterLogs(ctx context.Context, id filterID) (Events, error) {
 	f, err := e.findFilter(ctx, string(id))
 	if err != nil {
 		return nil, filterError(err)
@@ -87,7 +87,7 @@ func (e eth) GetFilterLogs(ctx context.Context, id filterID) (events, error) {
 }
 
 // GetFilterChanges gives logs or block hashes.
-func (e eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
+func (e Eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
 	changes, err := e.poll(ctx, string(id))
 	if protocol.IsGoneForGood(err) { // no later poll could succeed, so its client must begin anew
 		err = cmp.Or(e.filters.Remove(ctx, string(id)), filters.ErrNotFound)
@@ -95,12 +95,12 @@ func (e eth) GetFilterChanges(ctx context.Context, id filterID) (any, error) {
 	return changes, filterError(err)
 }
 
-func (b *backend) poll(ctx context.Context, id string) (any, error) {
+func (b *Backend) poll(ctx context.Context, id string) (any, error) {
 	f, err := b.findFilter(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	head, err := b.chain.Head(ctx)
+	head, err := b.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -111,8 +111,8 @@ func (b *backend) poll(ctx context.Context, id string) (any, error) {
 }
 
 // findFilter charges for the query that the leader sends, which may be a thousand times as large as the poll.
-func (b *backend) findFilter(ctx context.Context, id string) (*filters.Filter, error) {
-	end, err := b.work.Begin(ctx, identity.Of(ctx), b.filters)
+func (b *Backend) findFilter(ctx context.Context, id string) (*filters.Filter, error) {
+	end, err := b.Work.Begin(ctx, identity.Of(ctx), b.filters)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (b *backend) findFilter(ctx context.Context, id string) (*filters.Filter, e
 }
 
 // nextBlocks moves a filter on once its reply has been written.
-func (b *backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.Head) ([]common.Hash, error) {
+func (b *Backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.Head) ([]common.Hash, error) {
 	after := f.Cursor.Block
 	wanted := min(max(head.Number(), after)-after, maxBlockChanges)
 	if wanted > 0 {
@@ -139,7 +139,7 @@ func (b *backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.
 	}
 	hashes := []common.Hash{}
 	for uint64(len(hashes)) < wanted {
-		more, err := b.chain.Hashes(ctx, head, after+1+uint64(len(hashes)))
+		more, err := b.Chain.Hashes(ctx, head, after+1+uint64(len(hashes)))
 		if err != nil {
 			return nil, err
 		}
@@ -148,7 +148,7 @@ func (b *backend) nextBlocks(ctx context.Context, f *filters.Filter, head chain.
 	if wanted == 0 {
 		return hashes, nil
 	}
-	if err := b.chain.AwaitEnd(ctx, head, after+wanted); err != nil { // a block has its hash from its beginning
+	if err := b.Chain.AwaitEnd(ctx, head, after+wanted); err != nil { // a block has its hash from its beginning
 		return nil, err
 	}
 	lease, err := b.filters.Lease(ctx, f, protocol.Watermark{Block: after + wanted})
@@ -180,12 +180,12 @@ func endOf(head chain.Head) protocol.Watermark {
 	return protocol.Watermark{Block: head.Number(), Event: cursorAfter(head.Position)}
 }
 
-func withoutCovered(found events, given protocol.Watermark) events {
+func withoutCovered(found Events, given protocol.Watermark) Events {
 	return slices.DeleteFunc(found, func(e protocol.Event) bool { return given.Covers(markOf(&e)) })
 }
 
 // nextEvents moves a filter on once its reply has been written.
-func (b *backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.Head) (events, error) {
+func (b *Backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.Head) (Events, error) {
 	room := b.pollRoom()
 	found, to, err := b.nextPage(ctx, f, head, room)
 	if err == nil {
@@ -234,7 +234,7 @@ func (b *backend) nextEvents(ctx context.Context, f *filters.Filter, head chain.
 }
 
 // nextPage returns all of a filter's logs after its cursor and up to a watermark, in the chain's order. The page ends before the head if room is short.
-func (b *backend) nextPage(ctx context.Context, f *filters.Filter, head chain.Head, room int) (found events, to protocol.Watermark, err error) {
+func (b *Backend) nextPage(ctx context.Context, f *filters.Filter, head chain.Head, room int) (found Events, to protocol.Watermark, err error) {
 	c := criteriaOf(f.Query.Logs)
 	found, through, err := b.eventsAfterCursor(ctx, f, &c, head.Position, room)
 	if err != nil {
@@ -251,11 +251,11 @@ func (b *backend) nextPage(ctx context.Context, f *filters.Filter, head chain.He
 		return found, to, nil
 	}
 	first, last := f.Cursor.Block+1, to.Block
-	if c.from.kind == byNumber {
-		first = max(first, c.from.value)
+	if c.from.Kind == ByNumber {
+		first = max(first, c.from.Value)
 	}
-	if c.to.kind == byNumber {
-		last = min(last, c.to.value)
+	if c.to.Kind == ByNumber {
+		last = min(last, c.to.Value)
 	}
 	if most := uint64(max(room/openingsShare/new(entry.OpeningLog(first)).Size(), 1)); last >= first+most {
 		last = first + most - 1
@@ -270,9 +270,9 @@ func (b *backend) nextPage(ctx context.Context, f *filters.Filter, head chain.He
 
 // eventsAfterCursor returns entries' events. It lets none before the filter's range use up the room: it passes those, and moves f's cursor.
 // So if there are too many for one poll, that fails, and the next goes on from there.
-func (b *backend) eventsAfterCursor(ctx context.Context, f *filters.Filter, c *criteria, last entry.Position, room int) (events, entry.Position, error) {
+func (b *Backend) eventsAfterCursor(ctx context.Context, f *filters.Filter, c *criteria, last entry.Position, room int) (Events, entry.Position, error) {
 	for {
-		found, through, err := b.chain.EventsFrom(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor.Event), uint32(uint16(f.Cursor.Event+1)), last, room)
+		found, through, err := b.Chain.EventsFrom(chain.ForFilter(ctx, f.ID), c.filter, wholeThrough(f.Cursor.Event), uint32(uint16(f.Cursor.Event+1)), last, room)
 		early := 0
 		for early < len(found) && c.from.compare(&found[early].Record) > 0 {
 			early++
@@ -286,7 +286,7 @@ func (b *backend) eventsAfterCursor(ctx context.Context, f *filters.Filter, c *c
 }
 
 // pollRoom bounds the Size of all that a request's polls give. Its JSON is up to twice that, and must fit in a reply with room to spare.
-func (b *backend) pollRoom() int { return min(pollBytes, b.limits.ReplyBytes*3/8) }
+func (b *Backend) pollRoom() int { return min(pollBytes, b.Limits.ReplyBytes*3/8) }
 
 // fittingBlocks returns how many hashes have room beside what the request's other polls give.
 func fittingBlocks(ctx context.Context, wanted uint64, room int) uint64 {
@@ -297,7 +297,7 @@ func fittingBlocks(ctx context.Context, wanted uint64, room int) uint64 {
 
 // fitting returns how many events have room beside those of the request's other polls, and how much it has counted against that room.
 // The request's first event always has.
-func fitting(ctx context.Context, found events, room int) (n int, taken int64) {
+func fitting(ctx context.Context, found Events, room int) (n int, taken int64) {
 	paged := share.Paged(ctx)
 	for i := range found {
 		size := int64(found[i].Log.Size())
@@ -332,11 +332,11 @@ func (id *filterID) UnmarshalText(text []byte) error {
 
 // query returns criteria in the form that the log keeps. Their hashes must have been resolved.
 func (c *criteria) query() *protocol.LogQuery {
-	end := func(r blockRef) protocol.RangeEnd { return protocol.RangeEnd{Kind: uint8(r.kind), Value: r.value} }
+	end := func(r BlockRef) protocol.RangeEnd { return protocol.RangeEnd{Kind: uint8(r.Kind), Value: r.Value} }
 	return &protocol.LogQuery{Filter: c.filter, From: end(c.from), To: end(c.to)}
 }
 
 func criteriaOf(q *protocol.LogQuery) criteria {
-	ref := func(end protocol.RangeEnd) blockRef { return blockRef{kind: refKind(end.Kind), value: end.Value} }
+	ref := func(end protocol.RangeEnd) BlockRef { return BlockRef{Kind: refKind(end.Kind), Value: end.Value} }
 	return criteria{filter: q.Filter, from: ref(q.From), to: ref(q.To)}
 }

@@ -28,8 +28,8 @@ type freshReceipts struct {
 }
 
 // keep takes a final receipt.
-func (f *freshReceipts) keep(r receipt, now time.Time) {
-	size := chain.ReceiptBytes(r.outcome.Output, r.outcome.Logs)
+func (f *freshReceipts) keep(r Receipt, now time.Time) {
+	size := chain.ReceiptBytes(r.Outcome.Output, r.Outcome.Logs)
 	if size > maxFreshLogBytes {
 		return
 	}
@@ -37,7 +37,7 @@ func (f *freshReceipts) keep(r receipt, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.age(now)
-	f.young[r.tx.Hash], f.bytes = text, f.bytes+cap(text)
+	f.young[r.Tx.Hash], f.bytes = text, f.bytes+cap(text)
 }
 
 // find returns nil unless it has the receipt.

@@ -15,16 +15,16 @@ import (
 func TestFreshReceiptsAreBoundedInAgeAndBytes(t *testing.T) {
 	var fresh freshReceipts
 	start, made := time.Now(), int64(0)
-	send := func(logBytes int, at time.Duration) receipt {
+	send := func(logBytes int, at time.Duration) Receipt {
 		made++
 		tx := &evm.Tx{Hash: common.BigToHash(big.NewInt(made)), Raw: []byte{2}}
-		r := receipt{tx: tx, place: &entry.Place{Position: entry.Position(made)}, outcome: &entry.Outcome{Logs: []entry.Log{{Data: make([]byte, logBytes)}}}}
+		r := Receipt{Tx: tx, Place: &entry.Place{Position: entry.Position(made)}, Outcome: &entry.Outcome{Logs: []entry.Log{{Data: make([]byte, logBytes)}}}}
 		fresh.keep(r, start.Add(at))
 		return r
 	}
-	expect := func(what string, r receipt, at time.Duration, want bool) {
+	expect := func(what string, r Receipt, at time.Duration, want bool) {
 		t.Helper()
-		if got := fresh.find(r.tx.Hash, start.Add(at)); (got != nil) != want || want && !bytes.Equal(got, r.AppendJSON(nil)) {
+		if got := fresh.find(r.Tx.Hash, start.Add(at)); (got != nil) != want || want && !bytes.Equal(got, r.AppendJSON(nil)) {
 			t.Errorf("%s: got %s", what, got)
 		}
 	}

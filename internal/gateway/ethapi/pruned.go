@@ -11,9 +11,9 @@ import (
 // namingTime bounds the search for the blocks that an error names. Only history may have them, and it may be away.
 const namingTime = time.Second
 
-// readState is whileLatest, and words the error for state that is pruned. Hosts speak of positions, and clients know blocks.
-func readState[T any](ctx context.Context, b *backend, r *blockRef, read func() (T, error)) (T, error) {
-	result, err := whileLatest(r, read)
+// ReadState is whileLatest, and words the error for state that is pruned. Hosts speak of positions, and clients know blocks.
+func ReadState[T any](ctx context.Context, b *Backend, r *BlockRef, read func() (T, error)) (T, error) {
+	result, err := WhileLatest(r, read)
 	oldest, isPruned := protocol.OldestState(err)
 	if !isPruned {
 		return result, err
@@ -21,8 +21,8 @@ func readState[T any](ctx context.Context, b *backend, r *blockRef, read func() 
 	ctx, cancel := context.WithTimeout(ctx, namingTime)
 	defer cancel()
 	what := "that state is pruned"
-	if head, asked, err := b.number(ctx, orLatest(r)); err == nil {
-		if first, err := b.chain.PointAt(ctx, head, oldest); err == nil {
+	if head, asked, err := b.NumberOf(ctx, OrLatest(r)); err == nil {
+		if first, err := b.Chain.PointAt(ctx, head, oldest); err == nil {
 			what = fmt.Sprintf("the state of block %d is pruned, and is kept from the end of block %d on", asked, first.Block)
 		}
 	}

@@ -23,16 +23,16 @@ func rawOrNull(raw []byte, err error) (*hexutil.Bytes, error) {
 	return new(hexutil.Bytes(raw)), nil
 }
 
-func (e eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*hexutil.Bytes, error) {
+func (e Eth) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (*hexutil.Bytes, error) {
 	raw, _, _, err := e.find(ctx, hash)
 	return rawOrNull(raw, err)
 }
 
 func (d debug) GetRawTransaction(ctx context.Context, hash common.Hash) (*hexutil.Bytes, error) {
-	return eth(d).GetRawTransactionByHash(ctx, hash)
+	return Eth(d).GetRawTransactionByHash(ctx, hash)
 }
 
-func (e eth) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, r blockRef, index hexutil.Uint64) (*hexutil.Bytes, error) {
+func (e Eth) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, r BlockRef, index hexutil.Uint64) (*hexutil.Bytes, error) {
 	hash, err := e.hashAt(ctx, r, index)
 	if hash == nil {
 		return nil, err
@@ -40,11 +40,11 @@ func (e eth) GetRawTransactionByBlockNumberAndIndex(ctx context.Context, r block
 	return e.GetRawTransactionByHash(ctx, *hash)
 }
 
-func (e eth) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*hexutil.Bytes, error) {
-	return e.GetRawTransactionByBlockNumberAndIndex(ctx, hashRef(hash), index)
+func (e Eth) GetRawTransactionByBlockHashAndIndex(ctx context.Context, hash common.Hash, index hexutil.Uint64) (*hexutil.Bytes, error) {
+	return e.GetRawTransactionByBlockNumberAndIndex(ctx, HashRef(hash), index)
 }
 
-func (d debug) GetRawHeader(ctx context.Context, r blockRef) (*hexutil.Bytes, error) {
+func (d debug) GetRawHeader(ctx context.Context, r BlockRef) (*hexutil.Bytes, error) {
 	span, err := d.spanOrNil(ctx, r)
 	if span == nil || err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (d debug) GetRawHeader(ctx context.Context, r blockRef) (*hexutil.Bytes, er
 	return rawOrNull(rlp.EncodeToBytes(span.Ancestry.Header()))
 }
 
-func (d debug) GetRawBlock(ctx context.Context, r blockRef) (*hexutil.Bytes, error) {
+func (d debug) GetRawBlock(ctx context.Context, r BlockRef) (*hexutil.Bytes, error) {
 	var transactions []any
 	found, err := d.fullBlock(ctx, r, limits.ListBytes, nil, func(part []protocol.Summary, isWhole bool) (err error) {
 		for i := 0; i < len(part) && err == nil; i++ {
@@ -74,14 +74,14 @@ func (d debug) GetRawBlock(ctx context.Context, r blockRef) (*hexutil.Bytes, err
 	return rawOrNull(rlp.EncodeToBytes([]any{found.Ancestry.Header(), transactions, uncles, withdrawals}))
 }
 
-func (d debug) GetRawReceipts(ctx context.Context, r blockRef) ([]hexutil.Bytes, error) {
+func (d debug) GetRawReceipts(ctx context.Context, r BlockRef) ([]hexutil.Bytes, error) {
 	receipts, err := d.blockReceipts(ctx, r, nil)
 	if receipts == nil {
 		return nil, err
 	}
 	encoded := make([]hexutil.Bytes, len(receipts))
 	for i, r := range receipts {
-		encoded[i] = r.outcome.EncodeReceipt(r.tx.Raw)
+		encoded[i] = r.Outcome.EncodeReceipt(r.Tx.Raw)
 	}
 	return encoded, nil
 }

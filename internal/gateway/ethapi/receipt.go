@@ -18,33 +18,33 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// A receipt is written by hand, because every send ends in one.
-type receipt struct {
-	tx      *evm.Tx
-	place   *entry.Place
-	outcome *entry.Outcome
+// A Receipt is written by hand, because every send ends in one.
+type Receipt struct {
+	Tx      *evm.Tx
+	Place   *entry.Place
+	Outcome *entry.Outcome
 	// omittedBytes is the length of a revert's reason that has been taken out of the outcome.
 	omittedBytes int
 }
 
-func (r *receipt) omitLongReason() {
-	if o := r.outcome; len(o.Output) > limits.ShortReasonBytes { // a revert has no logs
-		r.omittedBytes, r.outcome = len(o.Output), &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed}
+func (r *Receipt) omitLongReason() {
+	if o := r.Outcome; len(o.Output) > limits.ShortReasonBytes { // a revert has no logs
+		r.omittedBytes, r.Outcome = len(o.Output), &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed}
 	}
 }
 
-// mayHaveReverted is false for a deployment under rules 1 that used all its gas. If it failed to store its code, its outcome has that code as output.
-func (r receipt) mayHaveReverted() bool {
-	return r.place.Rules.Has(compat.OnlyRevertOutput) || r.tx.To != nil || r.outcome.GasUsed != r.tx.Gas
+// MayHaveReverted is false for a deployment under rules 1 that used all its gas. If it failed to store its code, its outcome has that code as output.
+func (r Receipt) MayHaveReverted() bool {
+	return r.Place.Rules.Has(compat.OnlyRevertOutput) || r.Tx.To != nil || r.Outcome.GasUsed != r.Tx.Gas
 }
 
 // MarshalJSON implements json.Marshaler.
-func (r receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
+func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 
 // AppendJSON implements jsonrpc.Appender.
-func (r receipt) AppendJSON(b []byte) []byte {
-	tx, place, outcome := r.tx, r.place, r.outcome
-	b = append(slices.Grow(b, bareReceiptBytes+2*len(outcome.Output)+logsBytes(outcome.Logs)), '{')
+func (r Receipt) AppendJSON(b []byte) []byte {
+	tx, place, outcome := r.Tx, r.Place, r.Outcome
+	b = append(slices.Grow(b, BareReceiptBytes+2*len(outcome.Output)+LogsBytes(outcome.Logs)), '{')
 	start := len(b)
 	record := protocol.RecordOf(place, tx.Hash)
 	b = appendOrigin(b, &record)
@@ -61,9 +61,9 @@ func (r receipt) AppendJSON(b []byte) []byte {
 	b = appendQuantity(append(b, `,"cumulativeGasUsed":`...), outcome.GasUsed)
 	if outcome.Verdict == entry.Committed {
 		b = append(b, `,"status":"0x1"`...)
-	} else if b = append(b, `,"status":"0x0"`...); r.mayHaveReverted() && len(outcome.Output) > 0 {
+	} else if b = append(b, `,"status":"0x0"`...); r.MayHaveReverted() && len(outcome.Output) > 0 {
 		b = appendBytes(append(b, `,"revertReason":`...), outcome.Output)
-	} else if r.mayHaveReverted() && r.omittedBytes > 0 {
+	} else if r.MayHaveReverted() && r.omittedBytes > 0 {
 		b = appendQuantity(append(b, `,"omittedRevertReasonBytes":`...), uint64(r.omittedBytes))
 	}
 	if place.NoDeploy && outcome.Verdict == entry.Reverted && outcome.GasUsed == tx.Gas { // perhaps for that reason, which a replay must know
@@ -92,13 +92,13 @@ func typeOf(raw []byte) uint64 {
 	return uint64(raw[0])
 }
 
-// events are logs as clients see them.
-type events []protocol.Event
+// Events are logs as clients see them.
+type Events []protocol.Event
 
 // These are about the JSON of a receipt without logs, and of an event with three topics and no data.
-const bareReceiptBytes, eventBytes = 1200, 600
+const BareReceiptBytes, eventBytes = 1200, 600
 
-func logsBytes(logs []entry.Log) (size int) {
+func LogsBytes(logs []entry.Log) (size int) {
 	for i := range logs {
 		size += eventBytes + 2*len(logs[i].Data)
 	}
@@ -106,10 +106,10 @@ func logsBytes(logs []entry.Log) (size int) {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (es events) MarshalJSON() ([]byte, error) { return es.AppendJSON(nil), nil }
+func (es Events) MarshalJSON() ([]byte, error) { return es.AppendJSON(nil), nil }
 
 // AppendJSON implements jsonrpc.Appender.
-func (es events) AppendJSON(b []byte) []byte {
+func (es Events) AppendJSON(b []byte) []byte {
 	size := 0
 	for i := range es {
 		size += eventBytes + 2*len(es[i].Log.Data)

@@ -15,11 +15,11 @@ import (
 )
 
 // swapReceipt has five logs, like a swap's. Its topics come from a set of the given size.
-func swapReceipt(random *rand.Rand, topics int) receipt {
-	r := receipt{
-		tx:      &evm.Tx{Message: evm.Message{From: common.Address{1}, Nonce: 7}, Hash: common.Hash{2}, Raw: []byte{types.DynamicFeeTxType}},
-		place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Ancestry: entry.Ancestry("").Next(random.Uint64(), common.Hash{1}), Index: 3, FirstLog: 12},
-		outcome: &entry.Outcome{Verdict: entry.Committed, GasUsed: 90_000},
+func swapReceipt(random *rand.Rand, topics int) Receipt {
+	r := Receipt{
+		Tx:      &evm.Tx{Message: evm.Message{From: common.Address{1}, Nonce: 7}, Hash: common.Hash{2}, Raw: []byte{types.DynamicFeeTxType}},
+		Place:   &entry.Place{Position: 99, Block: random.Uint64N(64), Time: 1000, Ancestry: entry.Ancestry("").Next(random.Uint64(), common.Hash{1}), Index: 3, FirstLog: 12},
+		Outcome: &entry.Outcome{Verdict: entry.Committed, GasUsed: 90_000},
 	}
 	for i := range 5 {
 		log := entry.Log{Address: common.Address{byte(i)}, Data: make([]byte, 64)}
@@ -27,22 +27,22 @@ func swapReceipt(random *rand.Rand, topics int) receipt {
 			n := random.IntN(topics)
 			log.Topics = append(log.Topics, common.Hash{byte(n), byte(n >> 8), byte(n >> 16)}) // some start like an address
 		}
-		r.outcome.Logs = append(r.outcome.Logs, log)
+		r.Outcome.Logs = append(r.Outcome.Logs, log)
 	}
 	return r
 }
 
 // plain builds the same receipt with go-ethereum's types.
-func (r receipt) plain() *types.Receipt {
+func (r Receipt) plain() *types.Receipt {
 	want := &types.Receipt{
-		Type: types.DynamicFeeTxType, Status: 1, TxHash: r.tx.Hash, GasUsed: 90_000, CumulativeGasUsed: 90_000,
-		ContractAddress: crypto.CreateAddress(r.tx.From, 7), EffectiveGasPrice: common.Big0,
-		BlockHash: r.place.Ancestry.Hash(), BlockNumber: common.Hash{31: byte(r.place.Block)}.Big(), TransactionIndex: 3,
+		Type: types.DynamicFeeTxType, Status: 1, TxHash: r.Tx.Hash, GasUsed: 90_000, CumulativeGasUsed: 90_000,
+		ContractAddress: crypto.CreateAddress(r.Tx.From, 7), EffectiveGasPrice: common.Big0,
+		BlockHash: r.Place.Ancestry.Hash(), BlockNumber: common.Hash{31: byte(r.Place.Block)}.Big(), TransactionIndex: 3,
 	}
-	for i, log := range r.outcome.Logs {
+	for i, log := range r.Outcome.Logs {
 		want.Logs = append(want.Logs, &types.Log{
-			Address: log.Address, Topics: log.Topics, Data: log.Data, TxHash: r.tx.Hash, TxIndex: 3, Index: 12 + uint(i),
-			BlockHash: want.BlockHash, BlockNumber: r.place.Block, BlockTimestamp: 1000,
+			Address: log.Address, Topics: log.Topics, Data: log.Data, TxHash: r.Tx.Hash, TxIndex: 3, Index: 12 + uint(i),
+			BlockHash: want.BlockHash, BlockNumber: r.Place.Block, BlockTimestamp: 1000,
 		})
 	}
 	want.Bloom = types.CreateBloom(want)

@@ -21,43 +21,43 @@ import (
 
 var (
 	errNoBlock       = errors.New("header not found")
-	errNoTransaction = errors.New("transaction not found")
+	ErrNoTransaction = errors.New("transaction not found")
 )
 
-// A position is written in hex, like any quantity, or as a JSON number.
-type position uint64
+// A Position is written in hex, like any quantity, or as a JSON number.
+type Position uint64
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (p *position) UnmarshalJSON(data []byte) error {
+func (p *Position) UnmarshalJSON(data []byte) error {
 	if string(data) == `""` { // go-ethereum would take it for 0
 		return errors.New("a position can't be empty")
 	}
 	return (*gethmath.HexOrDecimal64)(p).UnmarshalJSON(data)
 }
 
-// A blockRef is a block parameter: a tag, a number, a hash, one of EIP-1898's
+// A BlockRef is a block parameter: a tag, a number, a hash, one of EIP-1898's
 // objects or {"position": …}. The zero value is "latest".
-type blockRef struct {
-	kind  refKind
-	value uint64
+type BlockRef struct {
+	Kind  refKind
+	Value uint64
 	hash  common.Hash
-	// wholeBlock marks "safe" and "finalized". They name the latest block too, since everything served is final, but only the state at its end.
-	wholeBlock bool
+	// WholeBlock marks "safe" and "finalized". They name the latest block too, since everything served is final, but only the state at its end.
+	WholeBlock bool
 }
 
 type refKind uint8
 
 const (
-	latest refKind = iota
-	pending
-	byNumber
-	byPosition
+	Latest refKind = iota
+	Pending
+	ByNumber
+	ByPosition
 	byHash   // until it is resolved
 	earliest // likewise
 )
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (r *blockRef) UnmarshalJSON(data []byte) error {
+func (r *BlockRef) UnmarshalJSON(data []byte) error {
 	if len(data) > 0 && data[0] == '{' {
 		var object struct{ Position, BlockNumber, BlockHash json.RawMessage }
 		if err := json.Unmarshal(data, &object); err != nil {
@@ -67,8 +67,8 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 			if object.BlockNumber != nil || object.BlockHash != nil {
 				return errors.New("give a position or a block, not both")
 			}
-			r.kind = byPosition
-			return (*position)(&r.value).UnmarshalJSON(object.Position)
+			r.Kind = ByPosition
+			return (*Position)(&r.Value).UnmarshalJSON(object.Position)
 		}
 	}
 	var block rpc.BlockNumberOrHash
@@ -77,79 +77,79 @@ func (r *blockRef) UnmarshalJSON(data []byte) error {
 	}
 	switch number, hash := block.BlockNumber, block.BlockHash; {
 	case hash != nil:
-		*r = hashRef(*hash)
+		*r = HashRef(*hash)
 	case number == nil:
 		return errors.New("give a blockNumber, a blockHash or a position")
 	case *number == rpc.PendingBlockNumber:
-		r.kind = pending
+		r.Kind = Pending
 	case *number == rpc.SafeBlockNumber, *number == rpc.FinalizedBlockNumber:
-		r.wholeBlock = true
+		r.WholeBlock = true
 	case *number == rpc.EarliestBlockNumber:
-		r.kind = earliest
+		r.Kind = earliest
 	case *number >= 0:
-		*r = blockRef{kind: byNumber, value: uint64(*number)}
+		*r = BlockRef{Kind: ByNumber, Value: uint64(*number)}
 	}
 	return nil
 }
 
-func hashRef(hash common.Hash) blockRef { return blockRef{kind: byHash, hash: hash} }
+func HashRef(hash common.Hash) BlockRef { return BlockRef{Kind: byHash, hash: hash} }
 
 // resolve turns "earliest" into a number, and a hash into its block's number or, if it is no block's, into one that no block will have.
-func (b *backend) resolve(ctx context.Context, head chain.Head, r blockRef) (blockRef, error) {
-	if r.kind == earliest {
-		return blockRef{kind: byNumber, value: b.chain.Earliest()}, nil
+func (b *Backend) resolve(ctx context.Context, head chain.Head, r BlockRef) (BlockRef, error) {
+	if r.Kind == earliest {
+		return BlockRef{Kind: ByNumber, Value: b.Chain.Earliest()}, nil
 	}
-	if r.kind != byHash {
+	if r.Kind != byHash {
 		return r, nil
 	}
-	number, found, err := b.chain.NumberOf(ctx, head, r.hash)
+	number, found, err := b.Chain.NumberOf(ctx, head, r.hash)
 	if !found {
 		number = math.MaxUint64
 	}
-	return blockRef{kind: byNumber, value: number}, err
+	return BlockRef{Kind: ByNumber, Value: number}, err
 }
 
 // resolveKnown is resolve for the end of a range, where such a number would mean a block that is yet to come.
-func (b *backend) resolveKnown(ctx context.Context, head chain.Head, r blockRef) (blockRef, error) {
+func (b *Backend) resolveKnown(ctx context.Context, head chain.Head, r BlockRef) (BlockRef, error) {
 	resolved, err := b.resolve(ctx, head, r)
-	if err == nil && r.kind == byHash && resolved.value == math.MaxUint64 {
+	if err == nil && r.Kind == byHash && resolved.Value == math.MaxUint64 {
 		err = errNoBlock
 	}
 	return resolved, err
 }
 
-func orLatest(r *blockRef) blockRef {
+func OrLatest(r *BlockRef) BlockRef {
 	if r == nil {
-		return blockRef{}
+		return BlockRef{}
 	}
 	return *r
 }
 
-// number returns the head, and the block that r names, which may lie beyond it.
-func (b *backend) number(ctx context.Context, r blockRef) (chain.Head, uint64, error) {
-	head, err := b.chain.Head(ctx)
+// NumberOf returns the head, and the block that r names, which may lie beyond it.
+func (b *Backend) NumberOf(ctx context.Context, r BlockRef) (chain.Head, uint64, error) {
+	head, err := b.Chain.Head(ctx)
 	if err == nil {
 		r, err = b.resolve(ctx, head, r)
 	}
 	if err != nil {
 		return head, 0, err
 	}
-	switch r.kind {
-	case byNumber:
-		return head, r.value, b.chain.CheckOwn(r.value)
-	case byPosition:
-		at, err := b.chain.PointAt(ctx, head, entry.Position(r.value))
-		return head, at.Block, cmp.Or(err, b.chain.CheckOwn(at.Block))
+	switch r.Kind {
+	case ByNumber:
+		return head, r.Value, b.Chain.CheckOwn(r.Value)
+	case ByPosition:
+		at, err := b.Chain.PointAt(ctx, head, entry.Position(r.Value))
+		return head, at.Block, cmp.Or(err, b.Chain.CheckOwn(at.Block))
 	}
 	return head, head.Number(), nil
 }
 
-// point returns the head, and the state that r names.
-func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at chain.Point, err error) {
-	if r.kind == byPosition {
-		head, err = b.chain.HeadFor(ctx, entry.Position(r.value))
+// PointOf returns the head, and the state that r names.
+func (b *Backend) PointOf(ctx context.Context, r BlockRef) (head chain.Head, at chain.Point, err error) {
+	if r.Kind == ByPosition {
+		head, err = b.Chain.HeadFor(ctx, entry.Position(r.Value))
 	} else {
-		head, err = b.chain.Head(ctx)
+		head, err = b.Chain.Head(ctx)
 	}
 	if err == nil {
 		r, err = b.resolve(ctx, head, r)
@@ -157,46 +157,46 @@ func (b *backend) point(ctx context.Context, r blockRef) (head chain.Head, at ch
 	if err != nil {
 		return head, chain.Point{}, err
 	}
-	if isOpen := head.Position > head.Sealed; r.wholeBlock && isOpen {
-		r = blockRef{kind: byNumber, value: head.Block}
+	if isOpen := head.Position > head.Sealed; r.WholeBlock && isOpen {
+		r = BlockRef{Kind: ByNumber, Value: head.Block}
 	}
-	switch r.kind {
-	case latest:
+	switch r.Kind {
+	case Latest:
 		at = head.Point()
-	case pending:
+	case Pending:
 		at = head.Pending()
-	case byPosition:
-		at, err = b.chain.PointAt(ctx, head, entry.Position(r.value))
-	case byNumber:
+	case ByPosition:
+		at, err = b.Chain.PointAt(ctx, head, entry.Position(r.Value))
+	case ByNumber:
 		var span *chain.Span
-		if span, err = b.span(ctx, head, r.value); err == nil {
+		if span, err = b.SpanOf(ctx, head, r.Value); err == nil {
 			at = span.End()
 		}
 	}
 	return head, at, err
 }
 
-// positionOf is point for a read that needs no block. Only history may still have the block of a position, even of the log's last.
-func (b *backend) positionOf(ctx context.Context, r blockRef) (chain.Head, entry.Position, error) {
-	if r.kind != byPosition {
-		head, at, err := b.point(ctx, r)
+// PositionOf is point for a read that needs no block. Only history may still have the block of a position, even of the log's last.
+func (b *Backend) PositionOf(ctx context.Context, r BlockRef) (chain.Head, entry.Position, error) {
+	if r.Kind != ByPosition {
+		head, at, err := b.PointOf(ctx, r)
 		return head, at.Position, err
 	}
-	p := entry.Position(r.value)
-	head, err := b.chain.HeadFor(ctx, p)
+	p := entry.Position(r.Value)
+	head, err := b.Chain.HeadFor(ctx, p)
 	return head, p, cmp.Or(err, head.Has(p))
 }
 
-// pointBefore returns the state just before a block's transaction.
-func (b *backend) pointBefore(ctx context.Context, r blockRef, index uint64) (chain.Head, chain.Point, error) {
-	if r.kind == byPosition || r.kind == pending {
+// PointBefore returns the state just before a block's transaction.
+func (b *Backend) PointBefore(ctx context.Context, r BlockRef, index uint64) (chain.Head, chain.Point, error) {
+	if r.Kind == ByPosition || r.Kind == Pending {
 		return chain.Head{}, chain.Point{}, jsonrpc.Errorf(jsonrpc.InvalidParams, "txIndex needs a block, and not a position or pending")
 	}
-	head, number, err := b.number(ctx, r)
+	head, number, err := b.NumberOf(ctx, r)
 	if err != nil {
 		return head, chain.Point{}, err
 	}
-	span, err := b.span(ctx, head, number)
+	span, err := b.SpanOf(ctx, head, number)
 	if err != nil {
 		return head, chain.Point{}, err
 	}
@@ -211,20 +211,20 @@ func (b *backend) pointBefore(ctx context.Context, r blockRef, index uint64) (ch
 // latestTries bounds how often one read begins at the end of the log.
 const latestTries = 4
 
-// whileLatest runs a read of the state that r names. If that is the latest, and is pruned
+// WhileLatest runs a read of the state that r names. If that is the latest, and is pruned
 // while the read waits for a group, the read begins again at the new end of the log.
-func whileLatest[T any](r *blockRef, read func() (T, error)) (T, error) {
-	for kind, try := orLatest(r).kind, 1; ; try++ {
+func WhileLatest[T any](r *BlockRef, read func() (T, error)) (T, error) {
+	for kind, try := OrLatest(r).Kind, 1; ; try++ {
 		result, err := read()
-		if nodes.CodeOf(err) != nodes.Pruned || kind != latest && kind != pending || try == latestTries {
+		if nodes.CodeOf(err) != nodes.Pruned || kind != Latest && kind != Pending || try == latestTries {
 			return result, err
 		}
 	}
 }
 
-// span is for a block that has to exist.
-func (b *backend) span(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error) {
-	span, err := b.chain.Span(ctx, head, number)
+// SpanOf is for a block that has to exist.
+func (b *Backend) SpanOf(ctx context.Context, head chain.Head, number uint64) (*chain.Span, error) {
+	span, err := b.Chain.Span(ctx, head, number)
 	if err != nil {
 		return nil, err
 	}
@@ -235,12 +235,12 @@ func (b *backend) span(ctx context.Context, head chain.Head, number uint64) (*ch
 }
 
 // compare orders r against a transaction's place. A tag equals every place.
-func (r blockRef) compare(record *protocol.Record) int {
-	switch r.kind {
-	case byNumber:
-		return cmp.Compare(r.value, record.Block)
-	case byPosition:
-		return cmp.Compare(r.value, uint64(record.Position))
+func (r BlockRef) compare(record *protocol.Record) int {
+	switch r.Kind {
+	case ByNumber:
+		return cmp.Compare(r.Value, record.Block)
+	case ByPosition:
+		return cmp.Compare(r.Value, uint64(record.Position))
 	}
 	return 0
 }

@@ -9,11 +9,11 @@ import (
 
 func TestOnlyAReadOfTheLatestStateBeginsAgainWhenItIsPruned(t *testing.T) {
 	for _, test := range []struct {
-		ref           *blockRef
+		ref           *BlockRef
 		pruned, tries int
-	}{{nil, 1, 2}, {&blockRef{kind: pending}, 2, 3}, {nil, 100, latestTries}, {&blockRef{kind: byPosition}, 1, 1}, {&blockRef{kind: byNumber}, 1, 1}} {
+	}{{nil, 1, 2}, {&BlockRef{Kind: Pending}, 2, 3}, {nil, 100, latestTries}, {&BlockRef{Kind: ByPosition}, 1, 1}, {&BlockRef{Kind: ByNumber}, 1, 1}} {
 		tries := 0
-		_, err := whileLatest(test.ref, func() (int, error) {
+		_, err := WhileLatest(test.ref, func() (int, error) {
 			if tries++; tries <= test.pruned {
 				return 0, fmt.Errorf("reading: %w", rpc.Errorf(rpc.Pruned, "pruned"))
 			}

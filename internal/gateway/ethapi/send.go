@@ -48,7 +48,7 @@ const (
 //
 // It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that the
 // transaction had not run when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
-func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
+func (b *Backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
 	if err != nil {
 		done(nil, err)
@@ -69,7 +69,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 			done(nil, unknownAfter(sendWait, result, err))
 		default:
 			countIfLarge(ctx, result)
-			b.fresh.keep(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}, time.Now())
+			b.fresh.keep(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}, time.Now())
 			if result.IsNew || start.precedes(result.Place.Position) {
 				done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
 			} else { // in go-ethereum's very words, which clients match on
@@ -83,7 +83,7 @@ func (b *backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 // earlier request, takes into the log. Nothing waits for it, and until the leader has answered it proves nothing.
 type logEnd struct{ head atomic.Pointer[protocol.Head] }
 
-func (b *backend) askForLogEnd() *logEnd {
+func (b *Backend) askForLogEnd() *logEnd {
 	end := new(logEnd)
 	b.pipeline.GoLatest(func(head *protocol.Head, err error) {
 		if err == nil {
@@ -103,7 +103,7 @@ func forgotten(result txpool.Result) error {
 }
 
 // sendRawSync is eth_sendRawTransactionSync.
-func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
+func (b *Backend) sendRawSync(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 2)
 	var wait time.Duration
 	if err == nil {
@@ -128,7 +128,7 @@ func (b *backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		case countIfLarge(ctx, result):
 			go b.giveLargeReceipt(ctx, result, done)
 		default:
-			done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.AppendJSON, nil)
+			done(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}.AppendJSON, nil)
 		}
 	})
 }
@@ -163,7 +163,7 @@ func callsFor(o *entry.Outcome) int {
 }
 
 // giveLargeReceipt encodes a receipt at its client's turn. Others are encoded by whoever tells the outcomes of all sends.
-func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, done func(jsonrpc.Result, error)) {
+func (b *Backend) giveLargeReceipt(ctx context.Context, result txpool.Result, done func(jsonrpc.Result, error)) {
 	release, err := share.Hold(ctx, chain.ReceiptBytes(result.Outcome.Output, result.Outcome.Logs))
 	if err != nil {
 		done(nil, unknown(result, err))
@@ -176,7 +176,7 @@ func (b *backend) giveLargeReceipt(ctx context.Context, result txpool.Result, do
 		done(nil, unknown(result, err))
 		return
 	}
-	done(receipt{tx: result.Tx, place: &result.Place, outcome: result.Outcome}.AppendJSON, nil)
+	done(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}.AppendJSON, nil)
 }
 
 func isInvalid(err error) bool {

@@ -38,7 +38,7 @@ func (loudPipeline) Unfinished(string) []txpool.Unfinished { return nil }
 func (loudPipeline) GoLatest(func(*protocol.Head, error)) {}
 
 func newSendAPI(t *testing.T, eventBytes int) jsonrpc.API {
-	api, err := New(&cluster.File{}, nil, nil, loudPipeline{eventBytes}, nil, promauto.With(nil))
+	api, err := New(&cluster.File{}, nil, nil, loudPipeline{eventBytes}, nil, promauto.With(nil)).API()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +82,7 @@ func TestALargeReceiptThatIsMissedCountsAsManyCallsToo(t *testing.T) {
 	for _, method := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
 		for eventBytes, want := range map[int]int{1000: 60, 1 << 20: 1} {
 			synctest.Test(t, func(t *testing.T) {
-				api, err := New(&cluster.File{}, nil, nil, slowPipeline{loudPipeline{eventBytes}}, nil, promauto.With(nil))
+				api, err := New(&cluster.File{}, nil, nil, slowPipeline{loudPipeline{eventBytes}}, nil, promauto.With(nil)).API()
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -110,7 +110,7 @@ func (fullPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done f
 }
 
 func TestAShedSendIsAnsweredWellWithinItsTimeOut(t *testing.T) {
-	api, err := New(&cluster.File{}, nil, nil, fullPipeline{}, nil, promauto.With(nil))
+	api, err := New(&cluster.File{}, nil, nil, fullPipeline{}, nil, promauto.With(nil)).API()
 	if err != nil {
 		t.Fatal(err)
 	}

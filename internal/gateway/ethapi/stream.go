@@ -20,22 +20,22 @@ var streamed = []string{
 	"trace_block", "trace_transaction", "trace_filter", "ots_traceTransaction",
 }
 
-// mostPartTransactions keeps a part's signed bytes to half of the default reply.
-const mostPartTransactions = 256
+// MostPartTransactions keeps a part's signed bytes to half of the default reply.
+const MostPartTransactions = 256
 
-// partBytes is about how much JSON a part should have.
-func (b *backend) partBytes() int { return b.limits.ReplyBytes / 8 }
+// PartBytes is about how much JSON a part should have.
+func (b *Backend) PartBytes() int { return b.Limits.ReplyBytes / 8 }
 
 func isTooLarge(err error) bool {
 	limit, _ := errors.AsType[share.LimitError](err)
 	return limit.Bytes > 0
 }
 
-// A list writes the brackets and commas of a JSON array that spans parts.
-type list struct{ isOpen bool }
+// A ArrayWriter writes the brackets and commas of a JSON array that spans parts.
+type ArrayWriter struct{ isOpen bool }
 
-// next comes before each element.
-func (l *list) next(b []byte) []byte {
+// Next comes before each element.
+func (l *ArrayWriter) Next(b []byte) []byte {
 	if l.isOpen {
 		return append(b, ',')
 	}
@@ -43,27 +43,27 @@ func (l *list) next(b []byte) []byte {
 	return append(b, '[')
 }
 
-func (l *list) close(b []byte) []byte {
+func (l *ArrayWriter) Close(b []byte) []byte {
 	if !l.isOpen {
 		b = append(b, '[')
 	}
 	return append(b, ']')
 }
 
-// An element is the JSON for one transaction: text, and then whatever rest makes, unless that is nil.
-type element struct {
-	text []byte
-	rest jsonrpc.Stream
+// An Element is the JSON for one transaction: text, and then whatever rest makes, unless that is nil.
+type Element struct {
+	Text []byte
+	Rest jsonrpc.Stream
 }
 
-// streamBlock streams an array with an element for each of a block's transactions. encode gets a few at a time, with their signed bytes.
+// StreamBlock streams an array with an element for each of a block's transactions. encode gets a few at a time, with their signed bytes.
 // A stream keeps only the block's number, since it may wait long for its client.
-func (b *backend) streamBlock(head chain.Head, number uint64, encode func(context.Context, []protocol.Summary) ([]element, error)) jsonrpc.Stream {
-	var all list
+func (b *Backend) StreamBlock(head chain.Head, number uint64, encode func(context.Context, []protocol.Summary) ([]Element, error)) jsonrpc.Stream {
+	var all ArrayWriter
 	var rest jsonrpc.Stream // of the last element
 	done, count := 0, 1
 	return func(ctx context.Context, out []byte) (_ []byte, more bool, err error) {
-		if err := b.awaitDebt(ctx); err != nil {
+		if err := b.AwaitDebt(ctx); err != nil {
 			return nil, false, err
 		}
 		if rest != nil {
@@ -72,11 +72,11 @@ func (b *backend) streamBlock(head chain.Head, number uint64, encode func(contex
 			}
 			return out, true, err
 		}
-		block, err := b.chain.Block(ctx, head, number)
+		block, err := b.Chain.Block(ctx, head, number)
 		if err != nil || done == len(block.Transactions) {
-			return all.close(out), false, err
+			return all.Close(out), false, err
 		}
-		part, err := b.chain.WithRaw(ctx, block.Transactions[done:min(done+count, len(block.Transactions))])
+		part, err := b.Chain.WithRaw(ctx, block.Transactions[done:min(done+count, len(block.Transactions))])
 		if err != nil {
 			return nil, false, err
 		}
@@ -87,50 +87,50 @@ func (b *backend) streamBlock(head chain.Head, number uint64, encode func(contex
 		} else if err != nil {
 			return nil, false, err
 		}
-		for i := 0; i < len(elements) && rest == nil && len(out) < b.partBytes(); i++ {
-			out, rest = append(all.next(out), elements[i].text...), elements[i].rest
+		for i := 0; i < len(elements) && rest == nil && len(out) < b.PartBytes(); i++ {
+			out, rest = append(all.Next(out), elements[i].Text...), elements[i].Rest
 			done, count = done+1, i+1
 		}
-		if 2*len(out) < b.partBytes() {
-			count = min(2*count, mostPartTransactions)
+		if 2*len(out) < b.PartBytes() {
+			count = min(2*count, MostPartTransactions)
 		}
 		return out, true, nil
 	}
 }
 
-func (b *backend) encodeReceipts(ctx context.Context, part []protocol.Summary) (elements []element, _ error) {
-	share.Optional(ctx).Store(int64(b.limits.ReplyBytes)) // there is no room for long reasons
-	receipts, err := b.receipts(ctx, part)
+func (b *Backend) encodeReceipts(ctx context.Context, part []protocol.Summary) (elements []Element, _ error) {
+	share.Optional(ctx).Store(int64(b.Limits.ReplyBytes)) // there is no room for long reasons
+	receipts, err := b.ReceiptsOf(ctx, part)
 	for _, r := range receipts {
-		elements = append(elements, element{text: r.AppendJSON(nil)})
+		elements = append(elements, Element{Text: r.AppendJSON(nil)})
 	}
 	return elements, err
 }
 
-func encodeTransactions(ctx context.Context, part []protocol.Summary) ([]element, error) {
-	elements := make([]element, len(part))
+func encodeTransactions(ctx context.Context, part []protocol.Summary) ([]Element, error) {
+	elements := make([]Element, len(part))
 	for i := range part {
 		if err := share.Reserve(ctx, 2*len(part[i].Raw)); err != nil {
 			return nil, err
 		}
-		tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
+		tx, err := NewTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
 		if err != nil {
 			return nil, err
 		}
-		elements[i].text, _ = json.Marshal(tx) // all its fields encode
+		elements[i].Text, _ = json.Marshal(tx) // all its fields encode
 	}
 	return elements, nil
 }
 
 // streamFullBlock streams a block with its transactions.
-func (b *backend) streamFullBlock(head chain.Head, found *chain.Block) jsonrpc.Stream {
-	empty, _ := json.Marshal(newBlock(found, nil))
+func (b *Backend) streamFullBlock(head chain.Head, found *chain.Block) jsonrpc.Stream {
+	empty, _ := json.Marshal(NewBlock(found, nil))
 	before, after, _ := bytes.Cut(empty, []byte("null")) // no other field can be null
-	return enclose(before, b.streamBlock(head, found.Number, encodeTransactions), after)
+	return Enclose(before, b.StreamBlock(head, found.Number, encodeTransactions), after)
 }
 
-// enclose puts some text around a stream.
-func enclose(before []byte, inner jsonrpc.Stream, after []byte) jsonrpc.Stream {
+// Enclose puts some text around a stream.
+func Enclose(before []byte, inner jsonrpc.Stream, after []byte) jsonrpc.Stream {
 	return func(ctx context.Context, out []byte) ([]byte, bool, error) {
 		out, more, err := inner(ctx, append(out, before...))
 		if before = nil; !more {
@@ -141,22 +141,22 @@ func enclose(before []byte, inner jsonrpc.Stream, after []byte) jsonrpc.Stream {
 }
 
 // streamLogs streams some opening logs, and then the matching logs of one block.
-func (b *backend) streamLogs(openings []protocol.Event, filter protocol.Filter, block *chain.Span) jsonrpc.Stream {
-	var all list
+func (b *Backend) streamLogs(openings []protocol.Event, filter protocol.Filter, block *chain.Span) jsonrpc.Stream {
+	var all ArrayWriter
 	after := block.First - 1
 	return func(ctx context.Context, out []byte) (_ []byte, more bool, err error) {
 		page := openings
 		if len(page) == 0 {
-			if err := b.awaitDebt(ctx); err != nil {
+			if err := b.AwaitDebt(ctx); err != nil {
 				return nil, false, err
 			}
-			page, after, err = b.chain.EventsAfter(ctx, filter, after, block.Last, b.partBytes())
+			page, after, err = b.Chain.EventsAfter(ctx, filter, after, block.Last, b.PartBytes())
 		}
 		for i := range page {
-			out = appendEvent(all.next(out), &page[i])
+			out = appendEvent(all.Next(out), &page[i])
 		}
 		if openings, more = nil, after < block.Last; !more {
-			out = all.close(out)
+			out = all.Close(out)
 		}
 		return out, more, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // subscribe is eth_subscribe.
-func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (feed jsonrpc.Feed, err error) {
+func (b *Backend) subscribe(ctx context.Context, params []gjson.Result) (feed jsonrpc.Feed, err error) {
 	switch kind := params[0].Str; {
 	case kind == "newHeads" && len(params) > 1 && params[1].Type != gjson.Null, kind == "logs" && len(params) > 2:
 		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "too many arguments for a %s subscription", kind)
@@ -32,25 +32,25 @@ func (b *backend) subscribe(ctx context.Context, params []gjson.Result) (feed js
 	return feed, err
 }
 
-func (b *backend) subscribeToHeads(ctx context.Context) (jsonrpc.Feed, error) {
-	head, err := b.chain.Head(ctx)
+func (b *Backend) subscribeToHeads(ctx context.Context) (jsonrpc.Feed, error) {
+	head, err := b.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return b.hub.Heads(identity.Of(ctx), head)
 }
 
-func (b *backend) subscribeToLogs(ctx context.Context, params []gjson.Result) (jsonrpc.Feed, error) {
+func (b *Backend) subscribeToLogs(ctx context.Context, params []gjson.Result) (jsonrpc.Feed, error) {
 	var c criteria
 	if len(params) > 0 {
 		if err := json.Unmarshal([]byte(params[0].Raw), &c); err != nil {
 			return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument 1: %v", err)
 		}
 	}
-	if err := b.work.Pay(ctx, identity.Of(ctx), subscriptions.Cost(&c.filter)); err != nil {
+	if err := b.Work.Pay(ctx, identity.Of(ctx), subscriptions.Cost(&c.filter)); err != nil {
 		return nil, err
 	}
-	head, err := b.chain.Head(ctx)
+	head, err := b.Chain.Head(ctx)
 	if err == nil {
 		err = b.resolveFeed(ctx, head, &c)
 	}
@@ -60,7 +60,7 @@ func (b *backend) subscribeToLogs(ctx context.Context, params []gjson.Result) (j
 	query := subscriptions.Query{Filter: c.filter}
 	// Most clients give no range, or one from block 0 without an end.
 	next := &protocol.Record{Position: head.Position + 1, Block: head.Block}
-	if hasEnd := c.to.kind == byNumber || c.to.kind == byPosition; hasEnd || !c.covers(next) {
+	if hasEnd := c.to.Kind == ByNumber || c.to.Kind == ByPosition; hasEnd || !c.covers(next) {
 		query.Covers = c.covers
 	}
 	return b.hub.Logs(identity.Of(ctx), head, query)
@@ -72,6 +72,6 @@ func encodeEvent(e *protocol.Event) []byte {
 }
 
 func encodeHeader(block *chain.Span) []byte {
-	text, _ := json.Marshal(newHeader(block)) // of types that always encode
+	text, _ := json.Marshal(NewHeader(block)) // of types that always encode
 	return text
 }

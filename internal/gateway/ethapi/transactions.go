@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-type transaction struct {
+type Transaction struct {
 	Hash       common.Hash       `json:"hash"`
 	Type       hexutil.Uint64    `json:"type"`
 	ChainID    *hexutil.Big      `json:"chainId,omitempty"`
@@ -43,18 +43,18 @@ type transaction struct {
 	Position       *hexutil.Uint64 `json:"position"`
 }
 
-// newTransaction describes a signed transaction, which is pending if place is nil.
-func newTransaction(raw []byte, sender common.Address, place *entry.Place) (*transaction, error) {
+// NewTransaction describes a signed transaction, which is pending if place is nil.
+func NewTransaction(raw []byte, sender common.Address, place *entry.Place) (*Transaction, error) {
 	var signed types.Transaction
 	if err := signed.UnmarshalBinary(raw); err != nil {
 		return nil, err
 	}
-	return describe(&signed, sender, place), nil
+	return DescribeTransaction(&signed, sender, place), nil
 }
 
-func describe(signed *types.Transaction, sender common.Address, place *entry.Place) *transaction {
+func DescribeTransaction(signed *types.Transaction, sender common.Address, place *entry.Place) *Transaction {
 	v, r, s := signed.RawSignatureValues()
-	tx := &transaction{
+	tx := &Transaction{
 		Hash: signed.Hash(), Type: hexutil.Uint64(signed.Type()), From: sender, To: signed.To(),
 		Nonce: hexutil.Uint64(signed.Nonce()), Value: (*hexutil.Big)(signed.Value()), Input: signed.Data(),
 		Gas: hexutil.Uint64(signed.Gas()), GasPrice: (*hexutil.Big)(signed.GasPrice()),
@@ -70,20 +70,20 @@ func describe(signed *types.Transaction, sender common.Address, place *entry.Pla
 		tx.FeeCap, tx.TipCap, tx.GasPrice = (*hexutil.Big)(signed.GasFeeCap()), (*hexutil.Big)(signed.GasTipCap()), new(hexutil.Big)
 	}
 	if place != nil {
-		return tx.placed(place, place.Ancestry.Hash())
+		return tx.Placed(place, place.Ancestry.Hash())
 	}
 	return tx
 }
 
-func (tx *transaction) placed(place *entry.Place, block common.Hash) *transaction {
+func (tx *Transaction) Placed(place *entry.Place, block common.Hash) *Transaction {
 	tx.BlockHash, tx.BlockNumber = &block, new(hexutil.Uint64(place.Block))
 	tx.BlockTimestamp = new(hexutil.Uint64(place.Time))
 	tx.Index, tx.Position = new(hexutil.Uint64(place.Index)), new(hexutil.Uint64(place.Position))
 	return tx
 }
 
-// decode is for a transaction that is in the log, and so has passed its checks.
-func decode(raw []byte, sender common.Address, hash common.Hash) (*evm.Tx, error) {
+// DecodeSaved is for a transaction that is in the log, and so has passed its checks.
+func DecodeSaved(raw []byte, sender common.Address, hash common.Hash) (*evm.Tx, error) {
 	tx, err := evm.Decode(raw, sender)
 	if err == nil {
 		tx.Hash = hash
@@ -92,9 +92,9 @@ func decode(raw []byte, sender common.Address, hash common.Hash) (*evm.Tx, error
 }
 
 // find returns a transaction's signed bytes, or nil, and its place if it has run.
-func (b *backend) find(ctx context.Context, hash common.Hash) (raw []byte, sender common.Address, place *entry.Place, err error) {
+func (b *Backend) find(ctx context.Context, hash common.Hash) (raw []byte, sender common.Address, place *entry.Place, err error) {
 	waiting := b.pipeline.Pending(hash) // first, or it could move to the log between the two looks
-	last, outcome, err := b.chain.Transaction(ctx, hash)
+	last, outcome, err := b.Chain.Transaction(ctx, hash)
 	switch {
 	case outcome != nil:
 		raw, sender, place = last.Raw, last.Sender, &last.Place
@@ -113,50 +113,50 @@ func (b *backend) find(ctx context.Context, hash common.Hash) (raw []byte, sende
 
 // system looks for a system transaction, after the search for a user's has found none or has failed with userErr.
 // If history could not rule out a user's, that error stands unless a system transaction is soon found.
-func (b *backend) system(ctx context.Context, hash common.Hash, userErr error) (*protocol.Summary, error) {
+func (b *Backend) system(ctx context.Context, hash common.Hash, userErr error) (*protocol.Summary, error) {
 	if userErr == nil {
-		return b.chain.SystemTransaction(ctx, hash)
+		return b.Chain.SystemTransaction(ctx, hash)
 	}
 	if rpc.CodeOf(userErr) == rpc.Pruned {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		if found, _ := b.chain.SystemTransaction(ctx, hash); found != nil {
+		if found, _ := b.Chain.SystemTransaction(ctx, hash); found != nil {
 			return found, nil
 		}
 	}
 	return nil, userErr
 }
 
-func (e eth) GetTransactionByHash(ctx context.Context, hash common.Hash) (*transaction, error) {
+func (e Eth) GetTransactionByHash(ctx context.Context, hash common.Hash) (*Transaction, error) {
 	raw, sender, place, err := e.find(ctx, hash)
 	if raw == nil {
 		return nil, err
 	}
-	return newTransaction(raw, sender, place)
+	return NewTransaction(raw, sender, place)
 }
 
 // GetTransactionReceipt gives a *receipt or nothing, since a nil *receipt can't encode itself.
-func (e eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
+func (e Eth) GetTransactionReceipt(ctx context.Context, hash common.Hash) (any, error) {
 	if text := e.fresh.find(hash, time.Now()); text != nil {
 		return text, nil
 	}
-	r, err := e.receipt(ctx, hash)
+	r, err := e.FindReceipt(ctx, hash)
 	if r == nil {
 		return nil, err
 	}
 	return r, nil
 }
 
-// receipt returns that of a user's transaction or of a system transaction, or nil.
-func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, error) {
-	last, outcome, err := b.chain.Transaction(ctx, hash)
+// FindReceipt returns that of a user's transaction or of a system transaction, or nil.
+func (b *Backend) FindReceipt(ctx context.Context, hash common.Hash) (*Receipt, error) {
+	last, outcome, err := b.Chain.Transaction(ctx, hash)
 	if outcome != nil {
-		tx, err := decode(last.Raw, last.Sender, hash)
+		tx, err := DecodeSaved(last.Raw, last.Sender, hash)
 		if err != nil {
 			return nil, err
 		}
 		tx.Delegations = last.Delegations
-		return &receipt{tx: tx, place: &last.Place, outcome: outcome}, nil
+		return &Receipt{Tx: tx, Place: &last.Place, Outcome: outcome}, nil
 	}
 	if last != nil {
 		return nil, nil
@@ -165,7 +165,7 @@ func (b *backend) receipt(ctx context.Context, hash common.Hash) (*receipt, erro
 	if system == nil {
 		return nil, err
 	}
-	receipts, err := b.receipts(ctx, []protocol.Summary{*system})
+	receipts, err := b.ReceiptsOf(ctx, []protocol.Summary{*system})
 	if err != nil {
 		return nil, err
 	}

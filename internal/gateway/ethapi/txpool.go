@@ -16,7 +16,7 @@ import (
 
 // The txpool namespace shows a client its own unfinished transactions at this gateway. To show those of
 // other clients would let it trade ahead of them. A transaction is queued while it waits for an earlier nonce, and else pending.
-type pool struct{ *backend }
+type pool struct{ *Backend }
 
 // A client without a key is named by its IP address, which strangers behind the same router or proxy have too.
 var errPoolNeedsKey = errors.New("only a client with an API key can list its unfinished transactions")
@@ -40,7 +40,7 @@ func (b *byReadiness[T]) of(tx txpool.Unfinished) *T {
 	return &b.Pending
 }
 
-type byNonce = map[uint64]*transaction
+type byNonce = map[uint64]*Transaction
 
 func (p pool) list(ctx context.Context) ([]txpool.Unfinished, error) {
 	turn, endTurn := context.WithCancel(context.WithoutCancel(ctx))
@@ -79,7 +79,7 @@ func (p pool) content(ctx context.Context, only *common.Address) (byReadiness[ma
 	if only != nil {
 		content.Pending[only.Hex()], content.Queued[only.Hex()] = byNonce{}, byNonce{}
 	}
-	if err := p.awaitDebt(ctx); err != nil {
+	if err := p.AwaitDebt(ctx); err != nil {
 		return content, err
 	}
 	all, err := p.list(ctx)
@@ -92,7 +92,7 @@ func (p pool) content(ctx context.Context, only *common.Address) (byReadiness[ma
 		if senders[sender] == nil {
 			senders[sender] = byNonce{}
 		}
-		senders[sender][tx.Nonce], err = newTransaction(tx.Raw, tx.From, nil)
+		senders[sender][tx.Nonce], err = NewTransaction(tx.Raw, tx.From, nil)
 		err = cmp.Or(err, share.Reserve(ctx, transactionBytes+2*len(tx.Raw)))
 	}
 	return content, err

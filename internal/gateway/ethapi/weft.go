@@ -26,13 +26,13 @@ const (
 
 // GroupOf returns the group that hosts an address.
 func (w weft) GroupOf(ctx context.Context, address common.Address) (entry.Group, error) {
-	_, err := w.chain.Head(ctx) // it brings the placement up to date
-	return w.network.Placement().GroupOf(address), err
+	_, err := w.Chain.Head(ctx) // it brings the placement up to date
+	return w.Network.Placement().GroupOf(address), err
 }
 
 // Position returns the end of the log, for reads that have to agree with one another.
 func (w weft) Position(ctx context.Context) (hexutil.Uint64, error) {
-	head, err := w.chain.Head(ctx)
+	head, err := w.Chain.Head(ctx)
 	return hexutil.Uint64(head.Position), err
 }
 
@@ -44,8 +44,8 @@ type hostDigest struct {
 }
 
 // Digests asks every host to sum up its state as of a position. A group's hosts must agree.
-func (w weft) Digests(ctx context.Context, at position) ([]hostDigest, error) {
-	head, err := w.chain.Head(ctx)
+func (w weft) Digests(ctx context.Context, at Position) ([]hostDigest, error) {
+	head, err := w.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -53,8 +53,8 @@ func (w weft) Digests(ctx context.Context, at position) ([]hostDigest, error) {
 	if err := head.Has(request.At); err != nil {
 		return nil, err
 	}
-	hosts := w.network.WithRole(cluster.Host)
-	if err := w.work.Pay(ctx, identity.Of(ctx), w.chain.HostsCost(time.Duration(len(hosts))*digestCost)); err != nil {
+	hosts := w.Network.WithRole(cluster.Host)
+	if err := w.Work.Pay(ctx, identity.Of(ctx), w.Chain.HostsCost(time.Duration(len(hosts))*digestCost)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, digestWait)
@@ -106,7 +106,7 @@ var (
 
 // Attempts shows what the other methods hide: every try that a transaction took, oldest first.
 func (w weft) Attempts(ctx context.Context, hash common.Hash) ([]attempt, error) {
-	entries, err := w.chain.Attempts(ctx, hash)
+	entries, err := w.Chain.Attempts(ctx, hash)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (w weft) Attempts(ctx context.Context, hash common.Hash) ([]attempt, error)
 		if err := share.Reserve(ctx, claimBytes*len(e.Claims)); err != nil {
 			return nil, err
 		}
-		outcome, err := w.chain.Outcome(ctx, e)
+		outcome, err := w.Chain.Outcome(ctx, e)
 		if err != nil {
 			return nil, err
 		}

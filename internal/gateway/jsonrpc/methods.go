@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -29,9 +30,13 @@ type method struct {
 type Appender interface{ AppendJSON([]byte) []byte }
 
 // RegisterName adds a receiver's exported methods, so that GetCode of the namespace eth is eth_getCode.
+// Those of its embedded fields are left out, so receivers can share helpers.
 // A method may take a context first. Its arguments that are pointers are optional. It may return a result, and then an error.
 func (ms Methods) RegisterName(namespace string, receiver any) error {
 	for declared, function := range reflect.ValueOf(receiver).Methods() {
+		if isEmbedded(reflect.TypeOf(receiver), declared.Name) {
+			continue
+		}
 		m, signature := &method{function: function}, function.Type()
 		m.results = signature.NumOut()
 		if m.mayFail = m.results > 0 && signature.Out(m.results-1) == reflect.TypeFor[error](); m.mayFail {
@@ -50,6 +55,17 @@ func (ms Methods) RegisterName(namespace string, receiver any) error {
 		ms[namespace+"_"+strings.ToLower(declared.Name[:1])+declared.Name[1:]] = m
 	}
 	return nil
+}
+
+// isEmbedded reports whether one of a receiver's embedded fields has a method.
+func isEmbedded(receiver reflect.Type, method string) bool {
+	if receiver.Kind() == reflect.Pointer {
+		receiver = receiver.Elem()
+	}
+	return receiver.Kind() == reflect.Struct && slices.ContainsFunc(slices.Collect(receiver.Fields()), func(field reflect.StructField) bool {
+		_, has := field.Type.MethodByName(method)
+		return field.Anonymous && has
+	})
 }
 
 // call runs a call, and appends its result to a reply, which it ends.

@@ -58,3 +58,14 @@ func TestMethodsAnswerAsGoEthereumDoes(t *testing.T) {
 		}
 	}
 }
+
+type sharing struct{ *shapes }
+
+func (sharing) Own() {}
+
+func TestTheMethodsOfAnEmbeddedFieldAreNotServed(t *testing.T) {
+	methods := Methods{}
+	if err := methods.RegisterName("a", sharing{}); err != nil || len(methods) != 1 || methods["a_own"] == nil {
+		t.Errorf("got %v, %v", methods, err)
+	}
+}

@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -33,10 +34,10 @@ func (a *authorization) UnmarshalJSON(data []byte) error {
 		Address           *common.Address
 		Nonce, YParity, V *math.HexOrDecimal64
 	}
-	if err := unmarshalAll(data, &given); err != nil {
+	if err := ethapi.UnmarshalAll(data, &given); err != nil {
 		return fmt.Errorf("in an authorization: %w", err)
 	}
-	if v := orZero(given.V); v == 27 || v == 28 { // as signatures of messages have it
+	if v := ethapi.OrZero(given.V); v == 27 || v == 28 { // as signatures of messages have it
 		*given.V -= 27
 	}
 	parity := cmp.Or(given.YParity, given.V)
@@ -52,12 +53,12 @@ func (a *authorization) UnmarshalJSON(data []byte) error {
 			return fmt.Errorf("missing required field '%s' of an authorization", field.name)
 		}
 	}
-	if orZero(parity) > 0xff {
+	if ethapi.OrZero(parity) > 0xff {
 		return errors.New("an authorization's yParity must fit in a byte")
 	}
 	*a = authorization{
 		ChainID: uint256.Int(*given.ChainID), Address: *given.Address, Nonce: uint64(*given.Nonce),
-		V: uint8(orZero(parity)), R: uint256.Int(orZero(given.R)), S: uint256.Int(orZero(given.S)),
+		V: uint8(ethapi.OrZero(parity)), R: uint256.Int(ethapi.OrZero(given.R)), S: uint256.Int(ethapi.OrZero(given.S)),
 	}
 	return nil
 }
@@ -76,7 +77,7 @@ func (w *paddedWord) UnmarshalText(text []byte) error {
 }
 
 // authorizations returns nil for a call that has none.
-func (args *callArgs) authorizations() (list []types.SetCodeAuthorization, _ error) {
+func (args *Args) authorizations() (list []types.SetCodeAuthorization, _ error) {
 	if len(args.Authorizations) > mostAuthorizations {
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "a call may have at most %d authorizations", mostAuthorizations)
 	}
@@ -90,25 +91,25 @@ func (args *callArgs) authorizations() (list []types.SetCodeAuthorization, _ err
 }
 
 // decideAuthorizations does for a call what the sequencers do for a transaction. The message must have its sender's true nonce.
-func (b *backend) decideAuthorizations(ctx context.Context, message *evm.Message, at entry.Position, overrides stateOverrides) error {
+func (b Engine) decideAuthorizations(ctx context.Context, message *evm.Message, at entry.Position, overrides StateOverrides) error {
 	if len(message.Authorizations) == 0 {
 		return nil
 	}
 	var list []entry.Authorization
-	_, err := b.runner.At(at).DoTraced(ctx, evm.Env{}, func(*evm.Machine, evm.Env, evm.State) *evm.Result { // signatures take a core, at the client's cost
-		list = message.Authorities(b.chainID)
+	_, err := b.Runner.At(at).DoTraced(ctx, evm.Env{}, func(*evm.Machine, evm.Env, evm.State) *evm.Result { // signatures take a core, at the client's cost
+		list = message.Authorities(b.ChainID)
 		return new(evm.Result)
 	})
 	if err != nil {
 		return err
 	}
-	head, err := b.chain.HeadFor(ctx, at)
+	head, err := b.Chain.HeadFor(ctx, at)
 	entry.Decide(list, message.From, message.Nonce, func(first entry.Authorization) (nonce uint64) {
 		if given := overrides[first.Authority].Nonce; given != nil {
 			return uint64(*given)
 		}
 		if err == nil {
-			nonce, err = b.nonce(ctx, head, at, first.Authority, false)
+			nonce, err = b.NonceOf(ctx, head, at, first.Authority, false)
 		}
 		return nonce
 	})

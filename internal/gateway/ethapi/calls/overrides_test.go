@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"encoding/json"
@@ -12,11 +12,11 @@ import (
 
 // The test changes the code after it has been read, which only a second hashing would notice.
 func TestOverriddenCodeIsHashedOnce(t *testing.T) {
-	var overrides stateOverrides
+	var overrides StateOverrides
 	if err := json.Unmarshal([]byte(`{"0x0000000000000000000000000000000000000000": {"code": "0x5b"}}`), &overrides); err != nil {
 		t.Fatal(err)
 	}
-	state := overridden{overrides: overrides}
+	state := Overridden{Overrides: overrides}
 	code, _ := state.Code(common.Address{}, common.Hash{})
 	want := crypto.Keccak256Hash(code)
 	code[0]++

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"encoding/json"
@@ -11,12 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/calltrace"
+	"weft.dev/weft/internal/gateway/ethapi/calls"
 	"weft.dev/weft/internal/model/limits"
 )
 
@@ -52,10 +52,10 @@ func randomCalls(r *rand.Rand, own byte) []byte {
 
 // randomRun returns a call of some contracts with such code.
 func randomRun(seed uint64) (*rand.Rand, evm.Env, *evm.Message, evm.State) {
-	r, state := rand.New(rand.NewPCG(seed, 0)), overridden{emptyState{}, stateOverrides{}}
+	r, state := rand.New(rand.NewPCG(seed, 0)), calls.Overridden{State: emptyState{}, Overrides: calls.StateOverrides{}}
 	for i := range byte(5) {
 		code := randomCalls(r, i+1)
-		state.overrides[common.Address{i + 1}] = accountOverride{Code: &hashedCode{code, crypto.Keccak256Hash(code)}, Balance: (*hexutil.U256)(uint256.NewInt(1))}
+		state.Overrides[common.Address{i + 1}] = calls.AccountOverride{Code: calls.NewHashedCode(code), Balance: (*hexutil.U256)(uint256.NewInt(1))}
 	}
 	return r, evm.Env{NoDeploy: seed%7 == 0}, &evm.Message{To: &common.Address{1}, Gas: 9_000_000, Value: uint256.Int{seed % 50 / 49}}, state
 }

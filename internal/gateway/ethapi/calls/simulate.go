@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -43,14 +44,13 @@ const (
 	codeLacksFunds   = -38014
 	codeBlockNumber  = -38020
 	codeBlockTime    = -38021
-	codeOverLimit    = -38026
 	codeHalted       = -32015
 )
 
 type simulateArgs struct {
 	BlockStateCalls []struct {
-		BlockOverrides blockOverrides `json:"blockOverrides"`
-		StateOverrides stateOverrides `json:"stateOverrides"`
+		BlockOverrides BlockOverrides `json:"blockOverrides"`
+		StateOverrides StateOverrides `json:"stateOverrides"`
 		Calls          []txArgs       `json:"calls"`
 	} `json:"blockStateCalls"`
 	TraceTransfers         bool `json:"traceTransfers"`
@@ -59,7 +59,7 @@ type simulateArgs struct {
 }
 
 type simulatedBlock struct {
-	block
+	ethapi.Block
 	Calls []simulatedCall `json:"calls"`
 	logs  uint
 }
@@ -75,13 +75,13 @@ type simulatedCall struct {
 
 // A simulator runs calls one after another, in blocks that would follow a real one.
 type simulator struct {
-	*backend
+	Engine
 	args *simulateArgs
 	head chain.Head
 	base chain.Point
 	view *dryrun.View
 
-	changes   stateOverrides // by the overrides and the calls so far
+	changes   StateOverrides // by the overrides and the calls so far
 	place     entry.Place    // of the last block
 	hash      common.Hash    // likewise
 	blocks    []*simulatedBlock
@@ -90,21 +90,21 @@ type simulator struct {
 	jsonBytes int    // of the reply so far
 }
 
-func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
-	return readState(ctx, e.backend, r, func() ([]*simulatedBlock, error) { return e.simulateV1(ctx, args, r) })
+func (e eth) SimulateV1(ctx context.Context, args simulateArgs, r *ethapi.BlockRef) ([]*simulatedBlock, error) {
+	return ethapi.ReadState(ctx, e.Backend, r, func() ([]*simulatedBlock, error) { return e.simulateV1(ctx, args, r) })
 }
 
-func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]*simulatedBlock, error) {
+func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *ethapi.BlockRef) ([]*simulatedBlock, error) {
 	if len(args.BlockStateCalls) == 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "empty input")
 	}
-	head, at, err := e.point(ctx, orLatest(r))
+	head, at, err := e.PointOf(ctx, ethapi.OrLatest(r))
 	if err != nil {
 		return nil, err
 	}
 	parent := at.Ancestry.Header()
 	s := &simulator{
-		backend: e.backend, args: &args, head: head, base: at, view: e.runner.At(at.Position), changes: stateOverrides{}, gas: e.limits.CallGas,
+		Engine: e.Engine, args: &args, head: head, base: at, view: e.Runner.At(at.Position), changes: StateOverrides{}, gas: e.Limits.CallGas,
 		place: entry.Place{Position: at.Position, Block: parent.Number.Uint64(), Time: parent.Time, Ancestry: at.Ancestry}, hash: at.Ancestry.Hash(),
 	}
 	for _, b := range args.BlockStateCalls {
@@ -121,7 +121,7 @@ func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *blockRef) ([]
 			}
 		}
 	}
-	return s.blocks, e.awaitEncoding(ctx, s.jsonBytes)
+	return s.blocks, e.AwaitEncoding(ctx, s.jsonBytes)
 }
 
 func (s *simulator) reserve(ctx context.Context, jsonBytes int) error {
@@ -132,7 +132,7 @@ func (s *simulator) reserve(ctx context.Context, jsonBytes int) error {
 // payForBlocks comes before so many more are made.
 func (s *simulator) payForBlocks(ctx context.Context, more int) error {
 	if len(s.blocks)+more > freeSimulatedBlocks {
-		if err := s.work.Pay(ctx, identity.Of(ctx), time.Duration(more)*simulatedBlockCost); err != nil {
+		if err := s.Work.Pay(ctx, identity.Of(ctx), time.Duration(more)*simulatedBlockCost); err != nil {
 			return err
 		}
 	}
@@ -140,7 +140,7 @@ func (s *simulator) payForBlocks(ctx context.Context, more int) error {
 }
 
 // begin adds a block, by default a second after the last, and empty blocks for any numbers that it skips.
-func (s *simulator) begin(ctx context.Context, o *blockOverrides) error {
+func (s *simulator) begin(ctx context.Context, o *BlockOverrides) error {
 	number, time := s.place.Block+1, s.place.Time+1
 	if o.Number != nil {
 		number = uint64(*o.Number)
@@ -154,7 +154,7 @@ func (s *simulator) begin(ctx context.Context, o *blockOverrides) error {
 	case time < s.place.Time:
 		return jsonrpc.Errorf(codeBlockTime, "block timestamps must be in order: %d < %d", time, s.place.Time)
 	case number-s.place.Block > uint64(maxSimulatedBlocks-len(s.blocks)):
-		return jsonrpc.Errorf(codeOverLimit, "too many blocks: at most %d can be simulated", maxSimulatedBlocks)
+		return jsonrpc.Errorf(ethapi.CodeOverLimit, "too many blocks: at most %d can be simulated", maxSimulatedBlocks)
 	}
 	if err := s.payForBlocks(ctx, int(number-s.place.Block)); err != nil {
 		return err
@@ -162,13 +162,13 @@ func (s *simulator) begin(ctx context.Context, o *blockOverrides) error {
 	for p := &s.place; p.Block < number; {
 		var mix common.Hash // never the true mix, which may still be a secret
 		if p.Block++; p.Block == number {
-			p.Time, mix = time, orZero(o.PrevRandao)
+			p.Time, mix = time, ethapi.OrZero(o.PrevRandao)
 		}
 		p.Ancestry = p.Ancestry.Next(p.Time, mix)
 		next := entry.HeaderAfter(s.hash, p.Block, p.Time, mix)
 		s.hash = next.Hash()
-		h := headerOf(next, s.hash, p.Position)
-		s.blocks = append(s.blocks, &simulatedBlock{block: block{header: h, Transactions: []any{}}, Calls: []simulatedCall{}})
+		h := ethapi.HeaderOf(next, s.hash, p.Position)
+		s.blocks = append(s.blocks, &simulatedBlock{Block: ethapi.Block{Header: h, Transactions: []any{}}, Calls: []simulatedCall{}})
 	}
 	return nil
 }
@@ -178,7 +178,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if err != nil {
 		return err
 	}
-	tx, err := args.unsigned(s.chainID, uint64(*cmp.Or(args.Nonce, new(hexutil.Uint64(message.Nonce)))), message.Gas)
+	tx, err := args.unsigned(s.ChainID, uint64(*cmp.Or(args.Nonce, new(hexutil.Uint64(message.Nonce)))), message.Gas)
 	if err != nil {
 		return err
 	}
@@ -191,7 +191,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	}
 	result, err := s.withTrueNonces(ctx, s.base.Position, s.changes, func() (*evm.Result, error) {
 		return do(ctx, evm.EnvOf(&s.place), func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-			return run(machine, env, &message, overridden{state, s.changes})
+			return run(machine, env, &message, Overridden{state, s.changes})
 		})
 	})
 	switch {
@@ -203,7 +203,7 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 		return jsonrpc.Errorf(codeIntrinsicGas, "%v", result.Err)
 	}
 	if s.gas, s.bytes = s.gas-result.GasUsed, s.bytes+len(result.Output); s.bytes > limits.ListBytes/4 { // a revert's are in hex, twice
-		return jsonrpc.Errorf(codeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
+		return jsonrpc.Errorf(ethapi.CodeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
 	}
 	if err := s.reserve(ctx, simulatedCallBytes+chain.ReceiptBytes(result.Output, result.Logs)); err != nil {
 		return err
@@ -215,14 +215,14 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 
 func (s *simulator) message(ctx context.Context, args *txArgs) (message evm.Message, err error) {
 	if s.gas < params.TxGas {
-		return message, jsonrpc.Errorf(codeOverLimit, "the calls need more than %d gas in all", s.limits.CallGas)
+		return message, jsonrpc.Errorf(ethapi.CodeOverLimit, "the calls need more than %d gas in all", s.Limits.CallGas)
 	}
 	if message, err = args.message(s.gas); err != nil {
 		return message, err
 	}
 	if known := s.changes[args.from()].Nonce; known != nil {
 		message.Nonce = uint64(*known)
-	} else if message.Nonce, err = s.nonce(ctx, s.head, s.base.Position, args.from(), false); err != nil {
+	} else if message.Nonce, err = s.NonceOf(ctx, s.head, s.base.Position, args.from(), false); err != nil {
 		return message, err
 	}
 	if !s.args.Validation {
@@ -266,7 +266,7 @@ func (s *simulator) report(tx *types.Transaction, from common.Address, result *e
 	}
 	b.Calls, b.TotalGasUsed = append(b.Calls, call), b.TotalGasUsed+call.GasUsed
 	if s.args.ReturnFullTransactions {
-		b.Transactions = append(b.Transactions, describe(tx, from, nil).placed(&place, b.Hash))
+		b.Transactions = append(b.Transactions, ethapi.DescribeTransaction(tx, from, nil).Placed(&place, b.Hash))
 	} else {
 		b.Transactions = append(b.Transactions, tx.Hash())
 	}

@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"encoding/json"
@@ -24,7 +24,7 @@ func TestAnAuthorizationIsReadWholeOrRefused(t *testing.T) {
 		`{"chainId":"0x0","nonce":"0x0","yParity":"0x0",` + signature + `}`: "'address'",
 		`null`: "'chainId'",
 	} {
-		var args callArgs
+		var args Args
 		err := json.Unmarshal([]byte(`{"authorizationList":[`+given+`]}`), &args)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v; want %q", given, err, want)

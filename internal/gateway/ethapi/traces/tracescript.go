@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/ethapi/calls"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/jstracer"
 	"weft.dev/weft/internal/gateway/share"
@@ -20,12 +21,12 @@ import (
 func (c *traceConfig) isScript() bool { return strings.Contains(c.Tracer, "{") }
 
 // traceByScript is trace for a tracer in JavaScript. Its process has the core that the run is given, so the client pays for that process's time.
-func (b *backend) traceByScript(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
+func (b Replayer) traceByScript(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
 	timeout, reserved := min(cmp.Or(time.Duration(r.config.Timeout), jstracer.MostTime), jstracer.MostTime), 0
 	for {
-		result, err := r.view.DoTraced(ctx, r.env, func(_ *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-			job := &jstracer.Job{Script: r.config.Tracer, Config: r.config.TracerConfig, Origin: *r.origin, ChainID: b.chainID, Env: env, Message: r.message}
-			noted := &notingAccounts{State: overridden{state, r.overrides}}
+		result, err := r.View.DoTraced(ctx, r.Env, func(_ *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+			job := &jstracer.Job{Script: r.config.Tracer, Config: r.config.TracerConfig, Origin: *r.origin, ChainID: b.ChainID, Env: env, Message: r.Message}
+			noted := &notingAccounts{State: calls.Overridden{State: state, Overrides: r.Overrides}}
 			if trace, failed = jstracer.Run(ctx, job, noted, timeout); len(trace) > reserved {
 				if failed = share.Reserve(ctx, len(trace)-reserved); failed != nil {
 					trace = nil
@@ -40,7 +41,7 @@ func (b *backend) traceByScript(ctx context.Context, r *replay) (trace json.RawM
 		case failed == jstracer.ErrTime, failed == jstracer.ErrMemory, failed == jstracer.ErrSize:
 			return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", failed)
 		}
-		unsure := senders(result.Accesses, r.overrides) // the script may have asked for their nonces
+		unsure := calls.UncountedSenders(result.Accesses, r.Overrides) // the script may have asked for their nonces
 		if len(unsure) == 0 {
 			return trace, failed
 		}

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"encoding/json"
@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/calltrace"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/model/limits"
 )
 
@@ -73,7 +74,7 @@ func decodeParity(text []byte) (f parityFrame, _ error) {
 	case "suicide":
 		f.Action = new(suicideAction)
 	}
-	err := unmarshalAll(text, &f)
+	err := ethapi.UnmarshalAll(text, &f)
 	if f.Result != nil && reflect.ValueOf(f.Result).Elem().IsZero() { // it was left out
 		f.Result = nil
 	}

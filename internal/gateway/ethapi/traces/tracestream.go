@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"cmp"
@@ -25,12 +25,12 @@ func (c *traceConfig) isStreamable(failure error) bool {
 
 // streamTrace streams what callTracer would make of a saved transaction. go-ethereum's tracer holds every call until the end.
 // So this runs the transaction once to measure its trace, and once more for each part, of which alone it keeps the text.
-func (b *backend) streamTrace(ctx context.Context, of protocol.Summary, config *traceConfig) (jsonrpc.Stream, error) {
+func (b Replayer) streamTrace(ctx context.Context, of protocol.Summary, config *traceConfig) (jsonrpc.Stream, error) {
 	var options struct{ WithLog bool }
 	_ = json.Unmarshal(config.TracerConfig, &options) // callTracer has checked them, if there are any
 	run := func(ctx context.Context, begin calltrace.Writer) (w calltrace.Writer, _ error) {
 		r, err := b.replayOf(ctx, &of, config)
-		if err = cmp.Or(err, b.awaitDebt(ctx), share.Reserve(ctx, begin.End-begin.Start)); err != nil {
+		if err = cmp.Or(err, b.AwaitDebt(ctx), share.Reserve(ctx, begin.End-begin.Start)); err != nil {
 			return w, err
 		}
 		err = r.observe(ctx, func() *tracing.Hooks {
@@ -49,7 +49,7 @@ func (b *backend) streamTrace(ctx context.Context, of protocol.Summary, config *
 	}
 	start := 0
 	return func(ctx context.Context, out []byte) ([]byte, bool, error) {
-		part, err := run(ctx, calltrace.Writer{Text: out, Start: start, End: start + 2*b.partBytes(), WillFail: whole.Failed})
+		part, err := run(ctx, calltrace.Writer{Text: out, Start: start, End: start + 2*b.PartBytes(), WillFail: whole.Failed})
 		start = part.End
 		return part.Text, start < whole.Length, err
 	}, nil

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"encoding/json"

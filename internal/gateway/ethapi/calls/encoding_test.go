@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -23,10 +24,10 @@ import (
 )
 
 // waitsForDebt reports whether something waits for a client that owes a minute.
-func waitsForDebt(t *testing.T, do func(context.Context, *backend)) (waits bool) {
+func waitsForDebt(t *testing.T, do func(context.Context, Engine)) (waits bool) {
 	synctest.Test(t, func(t *testing.T) {
-		b, began := &backend{work: share.NewWork(costlyAtOnce), largeOutputs: share.NewTurns(largeAtOnce)}, time.Now()
-		b.work.Charge("client", time.Minute)
+		b, began := Engine{&ethapi.Backend{Work: share.NewWork(1), LargeOutputs: share.NewTurns(1)}}, time.Now()
+		b.Work.Charge("client", time.Minute)
 		do(identity.With(t.Context(), "client"), b)
 		waits = time.Since(began) > time.Second
 	})
@@ -42,8 +43,8 @@ func (zeros) Read(_ context.Context, _ entry.Position, keys []entry.Key) ([]dryr
 
 func TestAnEstimateThatRevertsWithMuchDataWaitsForItsClientsDebt(t *testing.T) {
 	for bytes, want := range map[int]bool{200: false, 40_000: true, 256 << 10: true} {
-		waits := waitsForDebt(t, func(ctx context.Context, b *backend) {
-			s := &simulation{backend: b, view: dryrun.On(zeros{}, 1).At(1), message: evm.Message{Data: hostile.Revert(bytes), Call: true}}
+		waits := waitsForDebt(t, func(ctx context.Context, b Engine) {
+			s := &Simulation{Engine: b, View: dryrun.On(zeros{}, 1).At(1), Message: evm.Message{Data: hostile.Revert(bytes), Call: true}}
 			_, failed, err := s.leastGas(ctx, 0, evm.MaxTxGas)
 			if revert, ok := errors.AsType[*jsonrpc.Error](b.worded(ctx, failed)); !ok || revert.Data != hexutil.Encode(make([]byte, bytes)) {
 				t.Errorf("got %v and %v", failed, err)
@@ -72,15 +73,15 @@ func TestManySimulatedBlocksWaitForTheirClientsDebtAndKeepTheirHashes(t *testing
 	}
 	for blocks, want := range map[uint64]bool{2: false, 250: true} {
 		for _, base := range []entry.Place{{}, {Block: 300, Time: 29, Ancestry: real}} {
-			waits := waitsForDebt(t, func(ctx context.Context, b *backend) {
-				s := &simulator{backend: b, place: base, hash: base.Ancestry.Hash()}
-				if err := s.begin(ctx, &blockOverrides{Number: new(hexutil.Uint64(base.Block + blocks))}); err != nil || len(s.blocks) != int(blocks) {
+			waits := waitsForDebt(t, func(ctx context.Context, b Engine) {
+				s := &simulator{Engine: b, place: base, hash: base.Ancestry.Hash()}
+				if err := s.begin(ctx, &BlockOverrides{Number: new(hexutil.Uint64(base.Block + blocks))}); err != nil || len(s.blocks) != int(blocks) {
 					t.Fatal(len(s.blocks), err)
 				}
 				ancestry := base.Ancestry
 				for _, block := range s.blocks {
 					ancestry = ancestry.Next(uint64(block.Timestamp), block.MixHash)
-					if walked := newHeader(&chain.Span{Ancestry: ancestry}); block.Hash != walked.Hash || block.ParentHash != walked.ParentHash || block.Number != walked.Number {
+					if walked := ethapi.NewHeader(&chain.Span{Ancestry: ancestry}); block.Hash != walked.Hash || block.ParentHash != walked.ParentHash || block.Number != walked.Number {
 						t.Fatalf("block %d has the hash %v, and BLOCKHASH would give %v", block.Number, block.Hash, walked.Hash)
 					}
 				}

@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"bytes"
@@ -13,12 +13,13 @@ import (
 	"github.com/holiman/uint256"
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 )
 
 // txArgs is a call with the fields that only a transaction needs. Any of them may be missing.
 type txArgs struct {
-	callArgs
+	Args
 	Type     txType          `json:"type"`
 	Nonce    *hexutil.Uint64 `json:"nonce"`
 	GasPrice *hexutil.Big    `json:"gasPrice"`
@@ -52,7 +53,7 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 	if args.Input != nil && args.Data != nil && !bytes.Equal(*args.Input, *args.Data) { // a call takes Input, but this is going to be signed
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, `both "data" and "input" are set and not equal`)
 	}
-	if _, err := args.unsigned(e.chainID, 0, 0); err != nil {
+	if _, err := args.unsigned(e.ChainID, 0, 0); err != nil {
 		return nil, err
 	}
 	var lookups errgroup.Group
@@ -60,23 +61,23 @@ func (e eth) FillTransaction(ctx context.Context, args txArgs) (*filledTransacti
 	if nonce == nil {
 		nonce = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
-			defer survive(&err)
-			*nonce, err = e.GetTransactionCount(ctx, args.from(), &blockRef{kind: pending})
+			defer ethapi.Survive(&err)
+			*nonce, err = ethapi.Eth{Backend: e.Backend}.GetTransactionCount(ctx, args.from(), &ethapi.BlockRef{Kind: ethapi.Pending})
 			return err
 		})
 	}
 	if gas == nil {
 		gas = new(hexutil.Uint64)
 		lookups.Go(func() (err error) {
-			defer survive(&err)
-			*gas, err = whileLatest(nil, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args.callArgs, nil, nil, nil) })
+			defer ethapi.Survive(&err)
+			*gas, err = ethapi.WhileLatest(nil, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args.Args, nil, nil, nil) })
 			return err
 		})
 	}
 	if err := lookups.Wait(); err != nil {
 		return nil, e.worded(ctx, err)
 	}
-	tx, err := args.unsigned(e.chainID, uint64(*nonce), uint64(*gas))
+	tx, err := args.unsigned(e.ChainID, uint64(*nonce), uint64(*gas))
 	if err != nil {
 		return nil, err
 	}

@@ -1,20 +1,20 @@
-package ethapi
+package explorer
 
 import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	gethmath "github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/ethapi"
+	"weft.dev/weft/internal/gateway/ethapi/traces"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,20 +22,9 @@ import (
 
 // These are the methods that Otterscan needs. Where anvil's differ from Erigon's, they follow Erigon, for which Otterscan was written.
 type (
-	ots    struct{ *backend }
-	erigon struct{ *backend }
+	ots    struct{ traces.Replayer }
+	erigon struct{ *ethapi.Backend }
 )
-
-// A count is written as a JSON number, or in hex.
-type count uint64
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (c *count) UnmarshalJSON(data []byte) error {
-	if string(data) == `""` { // go-ethereum would take it for 0
-		return errors.New("a number can't be empty")
-	}
-	return (*gethmath.HexOrDecimal64)(c).UnmarshalJSON(data)
-}
 
 // A pageSize is a count of transactions, from 1 to mostPageSize.
 type pageSize int
@@ -44,7 +33,7 @@ const mostPageSize = 255
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *pageSize) UnmarshalJSON(data []byte) error {
-	var n count
+	var n ethapi.Count
 	if err := n.UnmarshalJSON(data); err != nil || n < 1 || n > mostPageSize {
 		return fmt.Errorf("a page has from 1 to %d transactions", mostPageSize)
 	}
@@ -52,37 +41,25 @@ func (s *pageSize) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// A looseRef is a blockRef that may also be a JSON number.
-type looseRef struct{ blockRef }
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (r *looseRef) UnmarshalJSON(data []byte) error {
-	if json.Unmarshal(data, &r.value) == nil {
-		r.kind = byNumber
-		return nil
-	}
-	return r.blockRef.UnmarshalJSON(data)
-}
-
-func (e erigon) GetHeaderByNumber(ctx context.Context, r looseRef) (*header, error) {
-	return eth(e).GetHeaderByNumber(ctx, r.blockRef)
+func (e erigon) GetHeaderByNumber(ctx context.Context, r ethapi.LooseRef) (*ethapi.Header, error) {
+	return (ethapi.Eth{Backend: e.Backend}).GetHeaderByNumber(ctx, r.BlockRef)
 }
 
 func (ots) GetApiLevel() int { return 8 }
 
-func (o ots) HasCode(ctx context.Context, address common.Address, r *looseRef) (bool, error) {
-	code, err := eth(o).GetCode(ctx, address, new(orZero(r).blockRef))
+func (o ots) HasCode(ctx context.Context, address common.Address, r *ethapi.LooseRef) (bool, error) {
+	code, err := (ethapi.Eth{Backend: o.Backend}).GetCode(ctx, address, new(ethapi.OrZero(r).BlockRef))
 	return len(code) > 0, err
 }
 
 type otsBlock struct {
-	block
-	Transactions     []*transaction `json:"transactions,omitzero"`
-	TransactionCount int            `json:"transactionCount"`
+	ethapi.Block
+	Transactions     []*ethapi.Transaction `json:"transactions,omitzero"`
+	TransactionCount int                   `json:"transactionCount"`
 }
 
 func newOtsBlock(b *chain.Block) otsBlock {
-	return otsBlock{block: *newBlock(b, nil), TransactionCount: len(b.Transactions)}
+	return otsBlock{Block: *ethapi.NewBlock(b, nil), TransactionCount: len(b.Transactions)}
 }
 
 type blockDetails struct {
@@ -95,8 +72,8 @@ type blockDetails struct {
 	TotalFees hexutil.Uint64 `json:"totalFees"`
 }
 
-func (o ots) GetBlockDetails(ctx context.Context, r looseRef) (*blockDetails, error) {
-	found, err := o.block(ctx, r.blockRef)
+func (o ots) GetBlockDetails(ctx context.Context, r ethapi.LooseRef) (*blockDetails, error) {
+	found, err := o.FindBlock(ctx, r.BlockRef)
 	if found == nil {
 		return nil, err
 	}
@@ -104,40 +81,40 @@ func (o ots) GetBlockDetails(ctx context.Context, r looseRef) (*blockDetails, er
 }
 
 func (o ots) GetBlockDetailsByHash(ctx context.Context, hash common.Hash) (*blockDetails, error) {
-	return o.GetBlockDetails(ctx, looseRef{hashRef(hash)})
+	return o.GetBlockDetails(ctx, ethapi.LooseRef{BlockRef: ethapi.HashRef(hash)})
 }
 
 type blockPage struct {
-	Block    otsBlock  `json:"fullblock"`
-	Receipts []receipt `json:"receipts"`
+	Block    otsBlock         `json:"fullblock"`
+	Receipts []ethapi.Receipt `json:"receipts"`
 }
 
 // selectorBytes is all that a block's page has of a transaction's input.
 const selectorBytes = 4
 
 // GetBlockTransactions returns a page of a block's, in order. Page 0 has the block's last transactions.
-func (o ots) GetBlockTransactions(ctx context.Context, r looseRef, number count, size pageSize) (*blockPage, error) {
-	found, err := o.block(ctx, r.blockRef)
+func (o ots) GetBlockTransactions(ctx context.Context, r ethapi.LooseRef, number ethapi.Count, size pageSize) (*blockPage, error) {
+	found, err := o.FindBlock(ctx, r.BlockRef)
 	if found == nil {
 		return nil, err
 	}
 	all := len(found.Transactions)
-	end := max(all-int(min(number, count(all)))*int(size), 0)
-	page := &blockPage{newOtsBlock(found), []receipt{}}
-	page.Block.Transactions = []*transaction{}
-	for part := range slices.Chunk(found.Transactions[max(end-int(size), 0):end], partTransactions) {
-		if part, err = o.chain.WithRaw(ctx, part); err != nil {
+	end := max(all-int(min(number, ethapi.Count(all)))*int(size), 0)
+	page := &blockPage{newOtsBlock(found), []ethapi.Receipt{}}
+	page.Block.Transactions = []*ethapi.Transaction{}
+	for part := range slices.Chunk(found.Transactions[max(end-int(size), 0):end], ethapi.PartTransactions) {
+		if part, err = o.Chain.WithRaw(ctx, part); err != nil {
 			return nil, err
 		}
 		for i := range part {
-			tx, err := newTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
-			if err = cmp.Or(err, share.Reserve(ctx, bareTransactionBytes+bareReceiptBytes+2*len(part[i].Raw))); err != nil {
+			tx, err := ethapi.NewTransaction(part[i].Raw, part[i].Sender, &part[i].Place)
+			if err = cmp.Or(err, share.Reserve(ctx, bareTransactionBytes+ethapi.BareReceiptBytes+2*len(part[i].Raw))); err != nil {
 				return nil, err
 			}
 			tx.Input = tx.Input[:min(len(tx.Input), selectorBytes)]
 			page.Block.Transactions = append(page.Block.Transactions, tx)
 		}
-		receipts, err := o.receipts(ctx, part)
+		receipts, err := o.ReceiptsOf(ctx, part)
 		if err != nil {
 			return nil, err
 		}
@@ -146,12 +123,12 @@ func (o ots) GetBlockTransactions(ctx context.Context, r looseRef, number count,
 	return page, nil
 }
 
-func (o ots) GetTransactionBySenderAndNonce(ctx context.Context, sender common.Address, nonce count) (*common.Hash, error) {
-	head, err := o.chain.Head(ctx)
+func (o ots) GetTransactionBySenderAndNonce(ctx context.Context, sender common.Address, nonce ethapi.Count) (*common.Hash, error) {
+	head, err := o.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found, err := o.chain.SentWith(ctx, head, sender, uint64(nonce))
+	found, err := o.Chain.SentWith(ctx, head, sender, uint64(nonce))
 	if found == nil {
 		return nil, err
 	}
@@ -160,7 +137,7 @@ func (o ots) GetTransactionBySenderAndNonce(ctx context.Context, sender common.A
 
 // TraceTransaction returns a transaction's frames in the order in which they began.
 func (o ots) TraceTransaction(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return o.listFrames(ctx, calltrace.Otterscan, hash)
+	return o.ListFrames(ctx, calltrace.Otterscan, hash)
 }
 
 type internalOperation struct {
@@ -173,7 +150,7 @@ type internalOperation struct {
 // GetInternalOperations lists the payments, creations and self-destructions that contracts have made in a transaction.
 // Unlike Erigon and anvil it leaves out what was reverted, which Otterscan would show as a payment.
 func (o ots) GetInternalOperations(ctx context.Context, hash common.Hash) ([]internalOperation, error) {
-	frames, err := o.findFrames(ctx, hash, calltrace.IsOperation)
+	frames, err := o.FindFrames(ctx, hash, calltrace.IsOperation)
 	operations := []internalOperation{}
 	for _, f := range frames {
 		operations = append(operations, internalOperation{calltrace.OperationType(f), f.From, f.To, (*hexutil.Big)(f.Value)})
@@ -183,14 +160,14 @@ func (o ots) GetInternalOperations(ctx context.Context, hash common.Hash) ([]int
 
 // GetTransactionError returns the bytes with which a transaction has reverted, if any.
 func (o ots) GetTransactionError(ctx context.Context, hash common.Hash) (hexutil.Bytes, error) {
-	found, err := o.receipt(ctx, hash)
+	found, err := o.FindReceipt(ctx, hash)
 	if found == nil {
-		return nil, cmp.Or(err, errNoTransaction)
+		return nil, cmp.Or(err, ethapi.ErrNoTransaction)
 	}
-	if found.outcome.Verdict == entry.Committed || !found.mayHaveReverted() {
+	if found.Outcome.Verdict == entry.Committed || !found.MayHaveReverted() {
 		return nil, nil
 	}
-	return found.outcome.Output, nil
+	return found.Outcome.Output, nil
 }
 
 type creation struct {
@@ -200,22 +177,22 @@ type creation struct {
 
 // GetContractCreator returns nil for an address that has no contract, or has had it since the genesis.
 func (o ots) GetContractCreator(ctx context.Context, address common.Address) (*creation, error) {
-	code, err := eth(o).GetCode(ctx, address, nil)
+	code, err := (ethapi.Eth{Backend: o.Backend}).GetCode(ctx, address, nil)
 	if _, isDelegation := types.ParseDelegation(code); len(code) == 0 || isDelegation {
 		return nil, err
 	}
-	head, err := o.chain.Head(ctx)
+	head, err := o.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// Any number of creations may have been undone before the real one. Only those that raced with it come later.
 	for search := searchAll(head, protocol.MayCreate, address, 1); !search.IsDone(); {
-		page, err := o.chain.Activity(ctx, search)
+		page, err := o.Chain.Activity(ctx, search)
 		if err != nil {
 			return nil, err
 		}
 		for _, candidate := range page.Transactions {
-			frames, err := o.findFrames(ctx, candidate.Hash, func(f *calltrace.Frame) bool { return f.IsCreation() && f.To == address && !f.IsUndone })
+			frames, err := o.FindFrames(ctx, candidate.Hash, func(f *calltrace.Frame) bool { return f.IsCreation() && f.To == address && !f.IsUndone })
 			if err != nil {
 				return nil, err
 			}

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"cmp"
@@ -19,6 +19,8 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/ethapi"
+	"weft.dev/weft/internal/gateway/ethapi/calls"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -35,9 +37,9 @@ type traceConfig struct {
 	TracerConfig json.RawMessage `json:"tracerConfig"`
 	Timeout      traceTimeout    `json:"timeout"`
 	// For debug_traceCall only.
-	TxIndex        *hexutil.Uint64 `json:"txIndex"`
-	StateOverrides *stateOverrides `json:"stateOverrides"`
-	BlockOverrides *blockOverrides `json:"blockOverrides"`
+	TxIndex        *hexutil.Uint64       `json:"txIndex"`
+	StateOverrides *calls.StateOverrides `json:"stateOverrides"`
+	BlockOverrides *calls.BlockOverrides `json:"blockOverrides"`
 }
 
 // A traceTimeout bounds the time of one traced run, unless it is zero.
@@ -60,7 +62,7 @@ func (c *traceConfig) checkForReplay() error {
 
 // A replay is a run whose state has been fetched, so that tracing it waits for no group.
 type replay struct {
-	*simulation
+	*calls.Simulation
 	origin *tracers.Context
 	config *traceConfig
 	isCall bool // and no saved transaction
@@ -90,62 +92,62 @@ func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *t
 	return nil, share.LimitError{Bytes: limits.TraceBytes}
 }
 
-func (d debug) TraceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
-	return readState(ctx, d.backend, at, func() (json.RawMessage, error) { return d.traceCall(ctx, args, at, config) })
+func (d debug) TraceCall(ctx context.Context, args calls.Args, at *ethapi.BlockRef, config *traceConfig) (json.RawMessage, error) {
+	return ethapi.ReadState(ctx, d.Backend, at, func() (json.RawMessage, error) { return d.traceCall(ctx, args, at, config) })
 }
 
-func (d debug) traceCall(ctx context.Context, args callArgs, at *blockRef, config *traceConfig) (json.RawMessage, error) {
+func (d debug) traceCall(ctx context.Context, args calls.Args, at *ethapi.BlockRef, config *traceConfig) (json.RawMessage, error) {
 	config = cmp.Or(config, new(traceConfig))
-	find := d.point
+	find := d.PointOf
 	if config.TxIndex != nil {
-		find = func(ctx context.Context, r blockRef) (chain.Head, chain.Point, error) {
-			return d.pointBefore(ctx, r, uint64(*config.TxIndex))
+		find = func(ctx context.Context, r ethapi.BlockRef) (chain.Head, chain.Point, error) {
+			return d.PointBefore(ctx, r, uint64(*config.TxIndex))
 		}
 	}
-	head, point, err := find(ctx, orLatest(at))
+	head, point, err := find(ctx, ethapi.OrLatest(at))
 	if err != nil {
 		return nil, err
 	}
-	s, err := d.simulateAt(ctx, args, head, point, config.StateOverrides, config.BlockOverrides)
+	s, err := d.SimulateAt(ctx, args, head, point, config.StateOverrides, config.BlockOverrides)
 	if err != nil {
 		return nil, err
 	}
-	r := &replay{simulation: s, origin: new(tracers.Context), config: config, isCall: true}
+	r := &replay{Simulation: s, origin: new(tracers.Context), config: config, isCall: true}
 	if err := d.fetch(ctx, r); err != nil {
 		return nil, err
 	}
-	if err := d.awaitDebt(ctx); err != nil {
+	if err := d.AwaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	return d.trace(ctx, r)
 }
 
 // saved returns a transaction with its signed bytes, or errNoTransaction if it has no receipt.
-func (b *backend) saved(ctx context.Context, hash common.Hash) (*protocol.Summary, error) {
-	found, err := b.receipt(ctx, hash)
+func (b Replayer) saved(ctx context.Context, hash common.Hash) (*protocol.Summary, error) {
+	found, err := b.FindReceipt(ctx, hash)
 	if found == nil {
-		return nil, cmp.Or(err, errNoTransaction)
+		return nil, cmp.Or(err, ethapi.ErrNoTransaction)
 	}
-	return &protocol.Summary{Place: *found.place, Hash: hash, Sender: found.tx.From, Raw: found.tx.Raw, Delegations: found.tx.Delegations}, nil
+	return &protocol.Summary{Place: *found.Place, Hash: hash, Sender: found.Tx.From, Raw: found.Tx.Raw, Delegations: found.Tx.Delegations}, nil
 }
 
 // replaySaved returns once the client has paid for its earlier reads.
-func (b *backend) replaySaved(ctx context.Context, hash common.Hash, config *traceConfig) (*protocol.Summary, *replay, error) {
+func (b Replayer) replaySaved(ctx context.Context, hash common.Hash, config *traceConfig) (*protocol.Summary, *replay, error) {
 	of, err := b.saved(ctx, hash)
 	if err != nil {
 		return nil, nil, err
 	}
-	r, err := readState(ctx, b, &blockRef{kind: byNumber, value: of.Place.Block}, func() (*replay, error) { return b.replayOf(ctx, of, config) })
+	r, err := ethapi.ReadState(ctx, b.Backend, &ethapi.BlockRef{Kind: ethapi.ByNumber, Value: of.Place.Block}, func() (*replay, error) { return b.replayOf(ctx, of, config) })
 	if err != nil {
 		return nil, nil, err
 	}
-	return of, r, b.awaitDebt(ctx)
+	return of, r, b.AwaitDebt(ctx)
 }
 
 // observe runs a saved transaction under hooks that are made anew for each run. Only the last run counts.
 func (r *replay) observe(ctx context.Context, newHooks func() *tracing.Hooks) error {
-	result, err := r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		return machine.Trace(env, &r.message, cmp.Or(r.sealed, state), newHooks())
+	result, err := r.View.DoTraced(ctx, r.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return machine.Trace(env, &r.Message, cmp.Or(r.sealed, state), newHooks())
 	})
 	if err != nil {
 		return err
@@ -154,8 +156,8 @@ func (r *replay) observe(ctx context.Context, newHooks func() *tracing.Hooks) er
 }
 
 // replayOf takes a transaction with its signed bytes.
-func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *traceConfig) (*replay, error) {
-	tx, err := decode(of.Raw, of.Sender, of.Hash)
+func (b Replayer) replayOf(ctx context.Context, of *protocol.Summary, config *traceConfig) (*replay, error) {
+	tx, err := ethapi.DecodeSaved(of.Raw, of.Sender, of.Hash)
 	if err = cmp.Or(err, config.checkForReplay()); err != nil {
 		return nil, err
 	}
@@ -165,7 +167,7 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		before--
 	}
 	r := &replay{
-		simulation: &simulation{backend: b, at: before, view: b.runner.At(before), env: evm.EnvOf(place), message: tx.Message},
+		Simulation: &calls.Simulation{Engine: b.Engine, At: before, View: b.Runner.At(before), Env: evm.EnvOf(place), Message: tx.Message},
 		origin:     &tracers.Context{BlockHash: place.Ancestry.Hash(), BlockNumber: new(big.Int).SetUint64(place.Block), TxIndex: int(place.Index), TxHash: of.Hash},
 		firstLog:   new(protocol.RecordOf(place, of.Hash)).LogIndex(0),
 		config:     cmp.Or(config, new(traceConfig)),
@@ -177,12 +179,12 @@ func (b *backend) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 		r.sealed = emptyState{}
 		return r, nil
 	}
-	if !b.network.Pruned(place.Position) {
+	if !b.Network.Pruned(place.Position) {
 		if err := b.fetch(ctx, r); rpc.CodeOf(err) != rpc.Pruned {
 			return r, err
 		}
 	}
-	r.sealed, err = b.chain.SealedState(ctx, place.Position, b.runner.Codes())
+	r.sealed, err = b.Chain.SealedState(ctx, place.Position, b.Runner.Codes())
 	return r, err
 }
 
@@ -194,14 +196,14 @@ func (emptyState) Get(entry.Key) (common.Hash, bool) { return common.Hash{}, tru
 func (emptyState) Code(common.Address, common.Hash) ([]byte, bool) { return nil, false }
 
 // fetch reads a replay's state, so that the slow run happens once.
-func (b *backend) fetch(ctx context.Context, r *replay) error {
+func (b Replayer) fetch(ctx context.Context, r *replay) error {
 	if r.config.isScript() {
 		if err := b.countSender(ctx, r); err != nil {
 			return err
 		}
 	}
-	if r.config.Tracer != prestateTracer || len(r.overrides) > 0 { // overridden code may go another way on its true nonce
-		if _, err := r.run(ctx); err != nil || r.config.Tracer != prestateTracer {
+	if r.config.Tracer != prestateTracer || len(r.Overrides) > 0 { // overridden code may go another way on its true nonce
+		if _, err := r.Run(ctx); err != nil || r.config.Tracer != prestateTracer {
 			return err
 		}
 	}
@@ -214,66 +216,32 @@ func (b *backend) fetch(ctx context.Context, r *replay) error {
 	if err != nil {
 		return err
 	}
-	return b.countNonces(ctx, r, senders(result.Accesses, r.overrides)...)
+	return b.countNonces(ctx, r, calls.UncountedSenders(result.Accesses, r.Overrides)...)
 }
 
 // countSender gives a call its sender's true nonce.
-func (b *backend) countSender(ctx context.Context, r *replay) error {
-	if !r.message.Call || r.overrides[r.message.From].Nonce != nil {
+func (b Replayer) countSender(ctx context.Context, r *replay) error {
+	if !r.Message.Call || r.Overrides[r.Message.From].Nonce != nil {
 		return nil
 	}
-	if err := b.countNonces(ctx, r, r.message.From); err != nil {
+	if err := b.countNonces(ctx, r, r.Message.From); err != nil {
 		return err
 	}
-	r.message.Nonce = uint64(*r.overrides[r.message.From].Nonce)
+	r.Message.Nonce = uint64(*r.Overrides[r.Message.From].Nonce)
 	return nil
-}
-
-// senders returns the accounts that a run found to have a nonce, and no code but that of an override. It leaves out those whose nonce is overridden.
-func senders(accesses []evm.Access, except stateOverrides) (addresses []common.Address) {
-	contracts := map[common.Address]bool{}
-	for _, a := range accesses {
-		if a.Key.Kind == entry.Code && entry.IsCodeHash(a.Before) && except[a.Key.Address].Code == nil {
-			contracts[a.Key.Address] = true
-		}
-	}
-	for _, a := range accesses {
-		if address := a.Key.Address; a.Key.Kind == entry.Nonce && a.Before != (common.Hash{}) && !contracts[address] && except[address].Nonce == nil {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
 }
 
 // countNonces gives a replay the true nonces of some accounts. The state says only whether an account has sent.
-func (b *backend) countNonces(ctx context.Context, r *replay, addresses ...common.Address) error {
-	if r.overrides == nil {
-		r.overrides = stateOverrides{}
+func (b Replayer) countNonces(ctx context.Context, r *replay, addresses ...common.Address) error {
+	if r.Overrides == nil {
+		r.Overrides = calls.StateOverrides{}
 	}
-	return b.addNonces(ctx, r.at, r.overrides, addresses)
-}
-
-func (b *backend) addNonces(ctx context.Context, at entry.Position, overrides stateOverrides, addresses []common.Address) error {
-	if len(addresses) == 0 {
-		return nil
-	}
-	head, err := b.chain.HeadFor(ctx, at)
-	if err != nil {
-		return err
-	}
-	for _, address := range addresses {
-		nonce, err := b.nonce(ctx, head, at, address, false)
-		if err != nil {
-			return err
-		}
-		overrides.add(stateOverrides{address: {Nonce: (*hexutil.Uint64)(&nonce)}})
-	}
-	return nil
+	return b.AddNonces(ctx, r.At, r.Overrides, addresses)
 }
 
 // trace builds its reply while the run still has its core. So the cores of the slow class bound
 // the traces that are being put together, and one that waits for a core holds nothing that others need.
-func (b *backend) trace(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
+func (b Replayer) trace(ctx context.Context, r *replay) (trace json.RawMessage, failed error) {
 	if r.config.isScript() {
 		return b.traceByScript(ctx, r)
 	}
@@ -308,10 +276,10 @@ func (r *replay) resultOf(tracer *tracers.Tracer, result *evm.Result) (json.RawM
 }
 
 // runTraced calls ran after each run, of which only the last counts. No tracer is kept beyond that.
-func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tracer, *evm.Result)) (result *evm.Result, err error) {
-	defer survive(&err)
+func (b Replayer) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tracer, *evm.Result)) (result *evm.Result, err error) {
+	defer ethapi.Survive(&err)
 	var invalid error
-	result, err = r.view.DoTraced(ctx, r.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+	result, err = r.View.DoTraced(ctx, r.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
 		var tracer *tracers.Tracer
 		if tracer, invalid = b.newTracer(r); invalid != nil {
 			return new(evm.Result)
@@ -320,7 +288,7 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 			state = r.sealed
 		}
 		began := time.Now()
-		result := machine.Trace(env, &r.message, countingCode{overridden{state, r.overrides}, &r.codeBytes}, tracer.Hooks)
+		result := machine.Trace(env, &r.Message, countingCode{calls.Overridden{State: state, Overrides: r.Overrides}, &r.codeBytes}, tracer.Hooks)
 		r.took = time.Since(began)
 		ran(tracer, result)
 		return result
@@ -332,7 +300,7 @@ func (b *backend) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 }
 
 // newTracer must give go-ethereum's directory no other names than these. It would run any other as a script, in this process.
-func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
+func (b Replayer) newTracer(r *replay) (*tracers.Tracer, error) {
 	origin, config := r.origin, r.config
 	if config.Overrides != nil {
 		return nil, errors.New("the chain's rules can't be overridden")
@@ -341,7 +309,7 @@ func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
 	case "":
 		return opcodeTracer(config.Config), nil
 	case "callTracer", "flatCallTracer", calltrace.ERC7562:
-		tracer, err := tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
+		tracer, err := tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.ChainID))
 		if config.Tracer == calltrace.ERC7562 {
 			err = cmp.Or(err, calltrace.CheckERC7562(config.TracerConfig))
 		}
@@ -350,7 +318,7 @@ func (b *backend) newTracer(r *replay) (*tracers.Tracer, error) {
 		}
 		return boundCalls(numberLogs(tracer, r.firstLog), config), nil
 	case "4byteTracer", prestateTracer:
-		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.chainID))
+		return tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.ChainID))
 	}
 	return nil, errors.New("unknown tracer: there are callTracer, flatCallTracer, prestateTracer, 4byteTracer, erc7562Tracer, objects in JavaScript and, with no name, the opcode tracer")
 }

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"cmp"
@@ -13,29 +13,30 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/calltrace"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 // flat is the namespace trace, which has Parity's form of traces.
-type flat struct{ *backend }
+type flat struct{ Replayer }
 
 // mostScannedBlocks is as many as one trace_filter takes, unless the index of addresses can serve it.
 const mostScannedBlocks = 1000
 
 // Transaction returns null if there is no receipt.
 func (f flat) Transaction(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	trace, err := f.listFrames(ctx, calltrace.Parity, hash)
-	if errors.Is(err, errNoTransaction) {
+	trace, err := f.ListFrames(ctx, calltrace.Parity, hash)
+	if errors.Is(err, ethapi.ErrNoTransaction) {
 		return nil, nil
 	}
 	return trace, err
 }
 
 // Block returns null if the block has not begun.
-func (f flat) Block(ctx context.Context, r looseRef) (json.RawMessage, error) {
-	head, number, err := f.number(ctx, r.blockRef)
+func (f flat) Block(ctx context.Context, r ethapi.LooseRef) (json.RawMessage, error) {
+	head, number, err := f.NumberOf(ctx, r.BlockRef)
 	if err != nil || number > head.Block {
 		return nil, err
 	}
@@ -43,18 +44,18 @@ func (f flat) Block(ctx context.Context, r looseRef) (json.RawMessage, error) {
 }
 
 type traceFilter struct {
-	FromBlock, ToBlock     *looseRef
+	FromBlock, ToBlock     *ethapi.LooseRef
 	FromAddress, ToAddress []common.Address
 	// Mode matters only if both lists have addresses. Then a frame must match one list, or with "intersection" both.
 	Mode  string
-	After *count // so many matching frames are skipped
-	Count *count
+	After *ethapi.Count // so many matching frames are skipped
+	Count *ethapi.Count
 }
 
 // UnmarshalJSON implements json.Unmarshaler. A field that was ignored would match more than the client has asked for.
 func (t *traceFilter) UnmarshalJSON(data []byte) error {
 	type fields traceFilter
-	return unmarshalAll(data, (*fields)(t))
+	return ethapi.UnmarshalAll(data, (*fields)(t))
 }
 
 func (t *traceFilter) check() error {
@@ -63,7 +64,7 @@ func (t *traceFilter) check() error {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, `the mode is "union" or "intersection"`)
 	case len(t.FromAddress)+len(t.ToAddress) > protocol.MostActivityAddresses:
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "a filter of traces has at most %d addresses", protocol.MostActivityAddresses)
-	case orZero(t.FromBlock).kind == byPosition || orZero(t.ToBlock).kind == byPosition:
+	case ethapi.OrZero(t.FromBlock).Kind == ethapi.ByPosition || ethapi.OrZero(t.ToBlock).Kind == ethapi.ByPosition:
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "a filter of traces takes blocks, and not positions")
 	}
 	return nil
@@ -84,15 +85,7 @@ func (f flat) Filter(ctx context.Context, filter traceFilter) (json.RawMessage, 
 	if err := filter.check(); err != nil {
 		return nil, err
 	}
-	blocks := criteria{from: cmp.Or(filter.FromBlock, &looseRef{blockRef{kind: byNumber}}).blockRef, to: orZero(filter.ToBlock).blockRef}
-	head, err := f.headFor(ctx, blocks.from)
-	if err == nil {
-		err = f.resolveRange(ctx, head, &blocks)
-	}
-	if err != nil {
-		return nil, err
-	}
-	from, to, err := f.searchedRange(ctx, head, &blocks)
+	head, from, to, err := f.RangeOf(ctx, cmp.Or(filter.FromBlock, &ethapi.LooseRef{BlockRef: ethapi.BlockRef{Kind: ethapi.ByNumber}}).BlockRef, ethapi.OrZero(filter.ToBlock).BlockRef)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +94,7 @@ func (f flat) Filter(ctx context.Context, filter traceFilter) (json.RawMessage, 
 		return nil, err
 	}
 	list := f.newFrameList(calltrace.Parity, cursor{block: from.Number, position: from.First}, candidates)
-	list.wants, list.skip = filter.matches, int(min(orZero(filter.After), math.MaxInt32))
+	list.wants, list.skip = filter.matches, int(min(ethapi.OrZero(filter.After), math.MaxInt32))
 	if filter.Count != nil {
 		list.left = int(min(*filter.Count, math.MaxInt32))
 	}
@@ -114,7 +107,7 @@ func (f flat) walkCandidates(head chain.Head, addresses []common.Address, from, 
 		return a == entry.SystemAddress || a == entry.Emitter || evm.IsPrecompile(a)
 	}
 	switch {
-	case len(addresses) > 0 && !slices.ContainsFunc(addresses, isUnindexed) && len(f.network.History()) > 0:
+	case len(addresses) > 0 && !slices.ContainsFunc(addresses, isUnindexed) && len(f.Network.History()) > 0:
 		return f.walkIndex(addresses, to), nil
 	case to.Number-from.Number >= mostScannedBlocks:
 		return nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "this filter has every transaction traced, so it takes at most %d blocks: ask for a shorter range", mostScannedBlocks)
@@ -126,7 +119,7 @@ func (f flat) walkIndex(addresses []common.Address, last *chain.Span) walk {
 	return func(ctx context.Context, from cursor, do func([]protocol.Summary) error) error {
 		search := &protocol.FindActivityRequest{Addresses: addresses, First: from.position, Last: last.Last, LastBlock: last.Number, Limit: fetchedAtOnce}
 		for !search.IsDone() {
-			page, err := f.chain.Activity(ctx, search)
+			page, err := f.Chain.Activity(ctx, search)
 			if err == nil {
 				err = do(page.Transactions)
 			}
@@ -143,11 +136,11 @@ func (f flat) walkBlocks(head chain.Head, last uint64) walk {
 		each := func(part []protocol.Summary, _ bool) error { return do(part) }
 		number := from.block
 		if from.index > 0 {
-			err = f.inPartsFrom(ctx, head, number, from.index, each)
+			err = f.InPartsFrom(ctx, head, number, from.index, each)
 			number++
 		}
 		for ; number <= last && err == nil; number++ {
-			err = f.inParts(ctx, head, number, f.incidentalBytes(), each)
+			err = f.InParts(ctx, head, number, f.IncidentalBytes(), each)
 		}
 		return err
 	}

@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 // A gasJudge says whether a call does with less gas what it does with the most. Only what merely records the gas may differ.
 // Such a record may hide a choice that was made by the gas, so a run that differs at all is judged by its evm.Choices too.
 type gasJudge struct {
-	s      *simulation
+	s      *Simulation
 	most   uint64
 	wanted effects // with the most gas
 
@@ -90,8 +90,8 @@ func (j *gasJudge) prepare(ctx context.Context) error {
 }
 
 func (j *gasJudge) run(ctx context.Context, gas uint64) (effects, error) {
-	j.s.message.Gas = gas
-	result, err := j.s.run(ctx)
+	j.s.Message.Gas = gas
+	result, err := j.s.Run(ctx)
 	if err != nil {
 		return effects{}, err
 	}
@@ -113,7 +113,7 @@ func (j *gasJudge) steer(ctx context.Context, gasOf *evm.Path) (effects, error) 
 
 // trace returns the effects and choices with an amount of gas that has had its plain run.
 func (j *gasJudge) trace(ctx context.Context, gas uint64, newTracer func() *tracing.Hooks) (effects, error) {
-	j.s.message.Gas = gas
+	j.s.Message.Gas = gas
 	var made *evm.Choices
 	result, err := j.s.observeAgain(ctx, func() *tracing.Hooks {
 		made = new(evm.Choices)

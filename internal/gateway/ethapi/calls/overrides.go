@@ -1,9 +1,7 @@
-package ethapi
+package calls
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"maps"
 	"math/big"
 
@@ -14,38 +12,48 @@ import (
 	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/model/entry"
 )
 
-// stateOverrides replace parts of the state for one call.
-type stateOverrides map[common.Address]accountOverride
+// StateOverrides replace parts of the state for one call.
+type StateOverrides map[common.Address]AccountOverride
 
-type accountOverride struct {
+type AccountOverride struct {
 	Balance        *hexutil.U256               `json:"balance"`
 	Nonce          *hexutil.Uint64             `json:"nonce"`
-	Code           *hashedCode                 `json:"code"`
+	Code           *HashedCode                 `json:"code"`
 	State          map[common.Hash]common.Hash `json:"state"` // all of the storage
 	StateDiff      map[common.Hash]common.Hash `json:"stateDiff"`
 	MovePrecompile *common.Address             `json:"movePrecompileToAddress"`
 }
 
-// hashedCode is hashed once. It may be megabytes, and each of thousands of calls asks for its hash at no cost in gas.
-type hashedCode struct {
+// HashedCode is hashed once. It may be megabytes, and each of thousands of calls asks for its hash at no cost in gas.
+type HashedCode struct {
 	bytes hexutil.Bytes
 	hash  common.Hash // the value of its Code key
 }
 
-func (c *hashedCode) UnmarshalJSON(input []byte) error {
-	err := c.bytes.UnmarshalJSON(input)
-	delegate, _ := types.ParseDelegation(c.bytes)
-	if c.hash = entry.PointerTo(delegate); c.hash == (common.Hash{}) && len(c.bytes) > 0 {
-		c.hash = crypto.Keccak256Hash(c.bytes)
+// NewHashedCode also takes a delegation, or no code.
+func NewHashedCode(code []byte) *HashedCode {
+	delegate, _ := types.ParseDelegation(code)
+	c := &HashedCode{code, entry.PointerTo(delegate)}
+	if c.hash == (common.Hash{}) && len(code) > 0 {
+		c.hash = crypto.Keccak256Hash(code)
 	}
+	return c
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *HashedCode) UnmarshalJSON(input []byte) error {
+	err := c.bytes.UnmarshalJSON(input)
+	*c = *NewHashedCode(c.bytes)
 	return err
 }
 
-type blockOverrides struct {
+// BlockOverrides replace what a call sees of its block.
+type BlockOverrides struct {
 	Number     *hexutil.Uint64 `json:"number"`
 	Time       *hexutil.Uint64 `json:"time"`
 	PrevRandao *common.Hash    `json:"prevRandao"`
@@ -61,25 +69,18 @@ type blockOverrides struct {
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (o *blockOverrides) UnmarshalJSON(data []byte) error {
-	type fields blockOverrides
-	return unmarshalAll(data, (*fields)(o))
+func (o *BlockOverrides) UnmarshalJSON(data []byte) error {
+	type fields BlockOverrides
+	return ethapi.UnmarshalAll(data, (*fields)(o))
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (a *accountOverride) UnmarshalJSON(data []byte) error {
-	type fields accountOverride
-	return unmarshalAll(data, (*fields)(a))
+func (a *AccountOverride) UnmarshalJSON(data []byte) error {
+	type fields AccountOverride
+	return ethapi.UnmarshalAll(data, (*fields)(a))
 }
 
-// unmarshalAll refuses a field that it does not know. Other nodes have other overrides, and other names for these.
-func unmarshalAll(data []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(into)
-}
-
-func (o *blockOverrides) check() error {
+func (o *BlockOverrides) check() error {
 	if o == nil {
 		return nil
 	}
@@ -87,14 +88,14 @@ func (o *blockOverrides) check() error {
 		return given != nil && given.ToInt().Cmp(constant) != 0
 	}
 	if o.GasLimit != nil && *o.GasLimit != entry.BlockGasLimit || differs(o.BaseFee, common.Big0) || differs(o.BlobBaseFee, common.Big1) ||
-		orZero(o.FeeRecipient) != (common.Address{}) || len(o.Withdrawals) > 0 ||
-		differs(o.Difficulty, common.Big0) || orZero(o.BeaconRoot) != (common.Hash{}) {
+		ethapi.OrZero(o.FeeRecipient) != (common.Address{}) || len(o.Withdrawals) > 0 ||
+		differs(o.Difficulty, common.Big0) || ethapi.OrZero(o.BeaconRoot) != (common.Hash{}) {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "of a block only the number, the time and prevRandao can be overridden")
 	}
 	return nil
 }
 
-func (o stateOverrides) check() error {
+func (o StateOverrides) check() error {
 	for address, account := range o {
 		if account.State != nil && account.StateDiff != nil {
 			return jsonrpc.Errorf(jsonrpc.InvalidParams, "account %s has both 'state' and 'stateDiff'", address)
@@ -113,7 +114,7 @@ func (o stateOverrides) check() error {
 }
 
 // add puts later overrides on top.
-func (o stateOverrides) add(later stateOverrides) {
+func (o StateOverrides) add(later StateOverrides) {
 	for address, given := range later {
 		account := o[address]
 		account.Balance, account.Nonce, account.Code = cmp.Or(given.Balance, account.Balance), cmp.Or(given.Nonce, account.Nonce), cmp.Or(given.Code, account.Code)
@@ -128,8 +129,8 @@ func (o stateOverrides) add(later stateOverrides) {
 }
 
 // apply puts the effects of a run on top.
-func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
-	o.add(stateOverrides{message.From: {Nonce: new(hexutil.Uint64(message.Nonce + 1))}})
+func (o StateOverrides) apply(message *evm.Message, result *evm.Result) {
+	o.add(StateOverrides{message.From: {Nonce: new(hexutil.Uint64(message.Nonce + 1))}})
 	deployed := map[common.Hash]hexutil.Bytes{}
 	for _, code := range result.Code {
 		deployed[crypto.Keccak256Hash(code)] = code
@@ -145,7 +146,7 @@ func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
 		case entry.Nonce:
 			account.Nonce = new(hexutil.Uint64(value.Uint64()))
 		case entry.Code:
-			account.Code = &hashedCode{deployed[a.After], a.After}
+			account.Code = &HashedCode{deployed[a.After], a.After}
 			if entry.IsPointer(a.After) {
 				account.Code.bytes = entry.PointerCode(a.After)
 			}
@@ -156,7 +157,7 @@ func (o stateOverrides) apply(message *evm.Message, result *evm.Result) {
 	}
 }
 
-func (a *accountOverride) store(slot, value common.Hash) {
+func (a *AccountOverride) store(slot, value common.Hash) {
 	switch {
 	case a.State != nil:
 		a.State[slot] = value
@@ -167,14 +168,14 @@ func (a *accountOverride) store(slot, value common.Hash) {
 	}
 }
 
-// An overridden is a state as its overrides make it look.
-type overridden struct {
+// An Overridden is a state as its overrides make it look.
+type Overridden struct {
 	evm.State
-	overrides stateOverrides
+	Overrides StateOverrides
 }
 
-func (s overridden) Get(key entry.Key) (common.Hash, bool) {
-	account := s.overrides[key.Address]
+func (s Overridden) Get(key entry.Key) (common.Hash, bool) {
+	account := s.Overrides[key.Address]
 	switch {
 	case key.Kind == entry.Balance && account.Balance != nil:
 		return (*uint256.Int)(account.Balance).Bytes32(), true
@@ -192,8 +193,8 @@ func (s overridden) Get(key entry.Key) (common.Hash, bool) {
 	return s.State.Get(key)
 }
 
-func (s overridden) Code(address common.Address, hash common.Hash) ([]byte, bool) {
-	if code := s.overrides[address].Code; code != nil {
+func (s Overridden) Code(address common.Address, hash common.Hash) ([]byte, bool) {
+	if code := s.Overrides[address].Code; code != nil {
 		return code.bytes, true
 	}
 	return s.State.Code(address, hash)

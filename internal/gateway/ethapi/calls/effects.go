@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"hash/maphash"

@@ -1,4 +1,4 @@
-package ethapi
+package calls
 
 import (
 	"bytes"
@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -33,9 +34,9 @@ const codeReverted = 3
 // maxReasonBytes bounds the reason in a revert's message, where JSON may make six bytes of one. Its data is whole.
 const maxReasonBytes = 4 << 10
 
-// callArgs is an unsigned transaction. It may have any prices, as a signed one may, since gas is free.
+// Args is an unsigned transaction. It may have any prices, as a signed one may, since gas is free.
 // As in go-ethereum, a call has its sender's nonce, whichever it names.
-type callArgs struct {
+type Args struct {
 	From           *common.Address  `json:"from"`
 	To             *common.Address  `json:"to"`
 	Gas            *hexutil.Uint64  `json:"gas"`
@@ -49,100 +50,92 @@ type callArgs struct {
 	Blobs          []hexutil.Bytes  `json:"blobs"`
 }
 
-func (args *callArgs) from() common.Address { return orZero(args.From) }
+func (args *Args) from() common.Address { return ethapi.OrZero(args.From) }
 
-// orZero reads a field that may be null or absent.
-func orZero[T any](given *T) (value T) {
-	if given != nil {
-		return *given
-	}
-	return value
-}
-
-// A simulation runs one message, as often as it takes, on one state.
-type simulation struct {
-	backend   *backend
-	at        entry.Position
-	view      *dryrun.View
-	env       evm.Env
-	message   evm.Message
-	overrides stateOverrides
+// A Simulation runs one message, as often as it takes, on one state.
+type Simulation struct {
+	Engine    Engine
+	At        entry.Position
+	View      *dryrun.View
+	Env       evm.Env
+	Message   evm.Message
+	Overrides StateOverrides
 	// isMidBlock means that the block of at was still open at the head.
 	isMidBlock bool
 	// findBlock is set while env is a later block's than that of at. Only a run that has not looked at its block may then count.
 	findBlock func() (chain.Point, error)
 }
 
-func (b *backend) simulate(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (*simulation, error) {
-	if ref := orLatest(r); ref.kind == byPosition && block == nil {
-		head, p, err := b.positionOf(ctx, ref)
+func (b Engine) simulate(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides, block *BlockOverrides) (*Simulation, error) {
+	if ref := ethapi.OrLatest(r); ref.Kind == ethapi.ByPosition && block == nil {
+		head, p, err := b.PositionOf(ctx, ref)
 		if err != nil {
 			return nil, err
 		}
 		sameRules := p >= head.RulesFrom                                   // they decide whether a run finds the emitter
 		if p != 0 && p == head.Position && p <= head.Sealed && sameRules { // the network is quiet, and may have been for longer than relays keep blocks
-			s, err := b.simulateAt(ctx, args, head, head.Point(), overrides, nil)
+			s, err := b.SimulateAt(ctx, args, head, head.Point(), overrides, nil)
 			if err == nil {
-				s.env.Budget = evm.NoLimit // or a slow run would not note whether it has looked at its block
-				s.findBlock = func() (chain.Point, error) { return b.chain.PointAt(ctx, head, p) }
+				s.Env.Budget = evm.NoLimit // or a slow run would not note whether it has looked at its block
+				s.findBlock = func() (chain.Point, error) { return b.Chain.PointAt(ctx, head, p) }
 			}
 			return s, err
 		}
 	}
-	head, at, err := b.point(ctx, orLatest(r))
+	head, at, err := b.PointOf(ctx, ethapi.OrLatest(r))
 	if err != nil {
 		return nil, err
 	}
-	return b.simulateAt(ctx, args, head, at, overrides, block)
+	return b.SimulateAt(ctx, args, head, at, overrides, block)
 }
 
-func (b *backend) simulateAt(ctx context.Context, args callArgs, head chain.Head, at chain.Point, overrides *stateOverrides, block *blockOverrides) (*simulation, error) {
-	message, err := args.message(b.limits.CallGas)
-	if err = cmp.Or(err, args.checkChain(b.chainID), block.check()); err != nil {
+func (b Engine) SimulateAt(ctx context.Context, args Args, head chain.Head, at chain.Point, overrides *StateOverrides, block *BlockOverrides) (*Simulation, error) {
+	message, err := args.message(b.Limits.CallGas)
+	if err = cmp.Or(err, args.checkChain(b.ChainID), block.check()); err != nil {
 		return nil, err
 	}
-	s := &simulation{backend: b, at: at.Position, view: b.runner.At(at.Position), env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, message: message}
+	s := &Simulation{Engine: b, At: at.Position, View: b.Runner.At(at.Position), Env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, Message: message}
 	s.isMidBlock = at.Block > head.LastSealed()
 	if overrides != nil { // true nonces are added to the copy
-		if s.overrides, err = maps.Clone(*overrides), overrides.check(); err != nil {
+		if s.Overrides, err = maps.Clone(*overrides), overrides.check(); err != nil {
 			return nil, err
 		}
 	}
 	if block != nil && block.Number != nil {
-		s.env.Block = uint64(*block.Number)
-		if b.chain.GenesisBlock < s.env.Block && s.env.Block < at.Block { // BLOCKHASH then reaches further back than the ancestry of at
-			span, err := b.span(ctx, head, s.env.Block)
+		s.Env.Block = uint64(*block.Number)
+		if b.Chain.GenesisBlock < s.Env.Block && s.Env.Block < at.Block { // BLOCKHASH then reaches further back than the ancestry of at
+			span, err := b.SpanOf(ctx, head, s.Env.Block)
 			if err != nil {
 				return nil, err
 			}
-			s.env.Ancestry, s.env.Mix = span.Ancestry, new(at.Ancestry.Mix())
+			s.Env.Ancestry, s.Env.Mix = span.Ancestry, new(at.Ancestry.Mix())
 		}
 	}
 	if block != nil && block.PrevRandao != nil {
-		s.env.Mix = block.PrevRandao
+		s.Env.Mix = block.PrevRandao
 	}
 	if block != nil && block.Time != nil {
-		s.env.Time = uint64(*block.Time)
+		s.Env.Time = uint64(*block.Time)
 	}
-	if nonce := s.overrides[args.from()].Nonce; nonce != nil {
-		s.message.Nonce = uint64(*nonce)
+	if nonce := s.Overrides[args.from()].Nonce; nonce != nil {
+		s.Message.Nonce = uint64(*nonce)
 	} else if args.To == nil || len(args.Authorizations) > 0 { // the nonce decides the contract's address, and which authorizations are valid
-		s.message.Nonce, err = b.nonce(ctx, head, at.Position, args.from(), false)
+		s.Message.Nonce, err = b.NonceOf(ctx, head, at.Position, args.from(), false)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s, b.decideAuthorizations(ctx, &s.message, s.at, s.overrides)
+	return s, b.decideAuthorizations(ctx, &s.Message, s.At, s.Overrides)
 }
 
-func (args *callArgs) checkChain(chainID uint64) error {
+func (args *Args) checkChain(chainID uint64) error {
 	if given := args.ChainID.ToInt(); given != nil && (!given.IsUint64() || given.Uint64() != chainID) {
 		return jsonrpc.Errorf(jsonrpc.InvalidParams, "chainId does not match node's (have=%v, want=%v)", given, chainID)
 	}
 	return nil
 }
 
-func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
+func (args *Args) message(mostGas uint64) (evm.Message, error) {
 	message := evm.Message{From: args.from(), To: args.To, Gas: mostGas, AccessList: args.AccessList, Call: true}
 	var err error
 	switch message.Authorizations, err = args.authorizations(); {
@@ -164,10 +157,10 @@ func (args *callArgs) message(mostGas uint64) (evm.Message, error) {
 	return message, nil
 }
 
-func (s *simulation) run(ctx context.Context) (*evm.Result, error) {
-	result, err := s.backend.withTrueNonces(ctx, s.at, s.overrides, func() (*evm.Result, error) {
-		return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-			return machine.Run(env, &s.message, overridden{state, s.overrides})
+func (s *Simulation) Run(ctx context.Context) (*evm.Result, error) {
+	result, err := s.Engine.withTrueNonces(ctx, s.At, s.Overrides, func() (*evm.Result, error) {
+		return s.View.Do(ctx, s.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+			return machine.Run(env, &s.Message, Overridden{state, s.Overrides})
 		})
 	})
 	if err != nil || s.findBlock == nil || !result.ReadNumber && !result.ReadTime {
@@ -177,26 +170,8 @@ func (s *simulation) run(ctx context.Context) (*evm.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.env, s.findBlock = evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, nil
-	return s.run(ctx)
-}
-
-// withTrueNonces runs again whenever a run has used the nonce of a sender that has been given code.
-// The state says only that it has sent, so its true nonce is added to the overrides.
-func (b *backend) withTrueNonces(ctx context.Context, at entry.Position, overrides stateOverrides, run func() (*evm.Result, error)) (*evm.Result, error) {
-	for {
-		result, err := run()
-		if err != nil || len(overrides) == 0 {
-			return result, err
-		}
-		unsure := slices.DeleteFunc(senders(result.Accesses, overrides), func(a common.Address) bool { return overrides[a].Code == nil })
-		if len(unsure) == 0 {
-			return result, nil
-		}
-		if err := b.addNonces(ctx, at, overrides, unsure); err != nil {
-			return nil, err
-		}
-	}
+	s.Env, s.findBlock = evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, nil
+	return s.Run(ctx)
 }
 
 // failure words a failed run as go-ethereum does.
@@ -211,26 +186,26 @@ func failure(result *evm.Result) error {
 	return &jsonrpc.Error{Code: codeReverted, Message: message, Data: hexutil.Encode(result.Output)}
 }
 
-func (e eth) Call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
-	return readState(ctx, e.backend, r, func() (hexutil.Bytes, error) { return e.call(ctx, args, r, overrides, block) })
+func (e eth) Call(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides, block *BlockOverrides) (hexutil.Bytes, error) {
+	return ethapi.ReadState(ctx, e.Backend, r, func() (hexutil.Bytes, error) { return e.call(ctx, args, r, overrides, block) })
 }
 
-func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Bytes, error) {
+func (e eth) call(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides, block *BlockOverrides) (hexutil.Bytes, error) {
 	s, err := e.simulate(ctx, args, r, overrides, block)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.run(ctx)
+	result, err := s.Run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if isLatest := orLatest(r) == (blockRef{}); isLatest && orZero(block).Number == nil && s.namesOpenBlock(result) {
-		return e.call(ctx, args, &blockRef{wholeBlock: true}, overrides, block)
+	if isLatest := ethapi.OrLatest(r) == (ethapi.BlockRef{}); isLatest && ethapi.OrZero(block).Number == nil && s.namesOpenBlock(result) {
+		return e.call(ctx, args, &ethapi.BlockRef{WholeBlock: true}, overrides, block)
 	}
 	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
-	if err := e.awaitEncoding(ctx, 2*len(result.Output)); err != nil {
+	if err := e.AwaitEncoding(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
 	return result.Output, failure(result)
@@ -239,14 +214,14 @@ func (e eth) call(ctx context.Context, args callArgs, r *blockRef, overrides *st
 // namesOpenBlock reports whether a run returns the number of a block that may take more transactions, as a multicall's does.
 // A client would take the rest for the state at that block's end, and follow events from the next block.
 // The number may be packed into any width, or be in a revert's data, which is how quoters return results. A chance match costs only a wait.
-func (s *simulation) namesOpenBlock(result *evm.Result) bool {
-	return s.isMidBlock && result.ReadNumber && bytes.Contains(result.Output, uint256.NewInt(s.env.Block).Bytes())
+func (s *Simulation) namesOpenBlock(result *evm.Result) bool {
+	return s.isMidBlock && result.ReadNumber && bytes.Contains(result.Output, uint256.NewInt(s.Env.Block).Bytes())
 }
 
 // EstimateGas gives enough for this second and the next. Many contracts do more
 // in the first call of a second, and the transaction may land on either side.
-func (e eth) EstimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
-	gas, err := readState(ctx, e.backend, r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
+func (e eth) EstimateGas(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides, block *BlockOverrides) (hexutil.Uint64, error) {
+	gas, err := ethapi.ReadState(ctx, e.Backend, r, func() (hexutil.Uint64, error) { return e.estimateGas(ctx, args, r, overrides, block) })
 	return gas, e.worded(ctx, err)
 }
 
@@ -256,18 +231,18 @@ type failedRun struct{ *evm.Result }
 func (f failedRun) Error() string { return f.Err.Error() }
 
 // worded turns a failedRun into what the client gets. The caller waits for nothing afterwards.
-func (b *backend) worded(ctx context.Context, err error) error {
+func (b Engine) worded(ctx context.Context, err error) error {
 	run, ok := errors.AsType[failedRun](err)
 	if !ok {
 		return err
 	}
-	if err := b.awaitEncoding(ctx, 2*len(run.Output)); err != nil {
+	if err := b.AwaitEncoding(ctx, 2*len(run.Output)); err != nil {
 		return err
 	}
 	return failure(run.Result)
 }
 
-func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides, block *blockOverrides) (hexutil.Uint64, error) {
+func (e eth) estimateGas(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides, block *BlockOverrides) (hexutil.Uint64, error) {
 	if args.Gas != nil && uint64(*args.Gas) < params.TxGas { // as in go-ethereum, that is no bound
 		args.Gas = nil
 	}
@@ -275,14 +250,14 @@ func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overri
 	if err != nil {
 		return 0, err
 	}
-	most := min(s.message.Gas, evm.MaxTxGas)
+	most := min(s.Message.Gas, evm.MaxTxGas)
 	gas, failed, err := s.leastGas(ctx, 0, most)
 	if err != nil || failed != nil {
 		return 0, cmp.Or(err, failed)
 	}
-	if kind := orLatest(r).kind; block == nil && (kind == latest || kind == pending) {
-		s.env.Block, s.env.Time = s.env.Block+1, s.env.Time+1
-		s.env.Ancestry = s.env.Ancestry.Next(s.env.Time, common.Hash{}) // its true mix is a secret
+	if kind := ethapi.OrLatest(r).Kind; block == nil && (kind == ethapi.Latest || kind == ethapi.Pending) {
+		s.Env.Block, s.Env.Time = s.Env.Block+1, s.Env.Time+1
+		s.Env.Ancestry = s.Env.Ancestry.Next(s.Env.Time, common.Hash{}) // its true mix is a secret
 		later, _, err := s.leastGas(ctx, gas, most)
 		if err != nil {
 			return 0, err
@@ -293,9 +268,9 @@ func (e eth) estimateGas(ctx context.Context, args callArgs, r *blockRef, overri
 }
 
 // leastGas searches from least to most, to within 1/64. If even most is not enough, failed says why.
-func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint64, failed, err error) {
-	s.message.Gas = most
-	result, err := s.run(ctx)
+func (s *Simulation) leastGas(ctx context.Context, least, most uint64) (gas uint64, failed, err error) {
+	s.Message.Gas = most
+	result, err := s.Run(ctx)
 	switch {
 	case err != nil:
 		return 0, nil, err
@@ -324,18 +299,18 @@ func (s *simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 }
 
 // observe runs with a tracer, perhaps repeatedly. Only the last that newTracer has made counts.
-func (s *simulation) observe(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
+func (s *Simulation) observe(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
 	// A run with a tracer has no budget, and does not note whether it looks at its block. So a plain one settles its class, block and state.
-	if _, err := s.run(ctx); err != nil {
+	if _, err := s.Run(ctx); err != nil {
 		return nil, err
 	}
 	return s.observeAgain(ctx, newTracer)
 }
 
 // observeAgain is observe for a message that has had its plain run.
-func (s *simulation) observeAgain(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
-	return s.view.Do(ctx, s.env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		return machine.Trace(env, &s.message, overridden{state, s.overrides}, newTracer())
+func (s *Simulation) observeAgain(ctx context.Context, newTracer func() *tracing.Hooks) (*evm.Result, error) {
+	return s.View.Do(ctx, s.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+		return machine.Trace(env, &s.Message, Overridden{state, s.Overrides}, newTracer())
 	})
 }
 
@@ -348,23 +323,23 @@ type accessListReply struct {
 	Error      string           `json:"error,omitempty"`
 }
 
-func (e eth) CreateAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
-	return readState(ctx, e.backend, r, func() (*accessListReply, error) { return e.createAccessList(ctx, args, r, overrides) })
+func (e eth) CreateAccessList(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides) (*accessListReply, error) {
+	return ethapi.ReadState(ctx, e.Backend, r, func() (*accessListReply, error) { return e.createAccessList(ctx, args, r, overrides) })
 }
 
-func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, overrides *stateOverrides) (*accessListReply, error) {
+func (e eth) createAccessList(ctx context.Context, args Args, r *ethapi.BlockRef, overrides *StateOverrides) (*accessListReply, error) {
 	s, err := e.simulate(ctx, args, r, overrides, nil)
 	if err != nil {
 		return nil, err
 	}
-	to := cmp.Or(s.message.To, new(crypto.CreateAddress(s.message.From, s.message.Nonce)))
-	warm := map[common.Address]struct{}{s.message.From: {}, *to: {}}
-	for _, a := range s.message.Delegations.Authorizations() {
+	to := cmp.Or(s.Message.To, new(crypto.CreateAddress(s.Message.From, s.Message.Nonce)))
+	warm := map[common.Address]struct{}{s.Message.From: {}, *to: {}}
+	for _, a := range s.Message.Delegations.Authorizations() {
 		warm[a.Authority] = struct{}{}
 	}
 	// A list changes what gas is left, and so perhaps what is touched. As in go-ethereum, it grows until a run with it adds nothing.
 	var result *evm.Result
-	s.message.AccessList = union(logger.NewAccessListTracer(s.message.AccessList, warm).AccessList())
+	s.Message.AccessList = union(logger.NewAccessListTracer(s.Message.AccessList, warm).AccessList())
 	for runs := 1; ; runs++ {
 		var touched types.AccessList
 		if result, touched, err = s.runListed(ctx, warm); err != nil {
@@ -373,13 +348,13 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 		if result.Err != nil && result.PeakGas == 0 || errors.Is(result.Err, evm.ErrInsufficientFunds) { // no code has run
 			return nil, fmt.Errorf("failed to apply transaction: %w", result.Err)
 		}
-		grown := union(s.message.AccessList, touched)
-		if len(grown) == len(s.message.AccessList) && grown.StorageKeys() == s.message.AccessList.StorageKeys() || runs == maxAccessListRuns {
+		grown := union(s.Message.AccessList, touched)
+		if len(grown) == len(s.Message.AccessList) && grown.StorageKeys() == s.Message.AccessList.StorageKeys() || runs == maxAccessListRuns {
 			break
 		}
-		s.message.AccessList = grown
+		s.Message.AccessList = grown
 	}
-	reply := &accessListReply{AccessList: s.message.AccessList, GasUsed: hexutil.Uint64(result.GasUsed)}
+	reply := &accessListReply{AccessList: s.Message.AccessList, GasUsed: hexutil.Uint64(result.GasUsed)}
 	if result.Err != nil {
 		reply.Error = result.Err.Error()
 	}
@@ -388,7 +363,7 @@ func (e eth) createAccessList(ctx context.Context, args callArgs, r *blockRef, o
 
 // runListed also returns what the run's opcodes named, but for the warm accounts whose storage it left alone.
 // Result.Accesses won't do: it has the accounts that the run creates, and lacks the key of an opcode that failed for gas.
-func (s *simulation) runListed(ctx context.Context, warm map[common.Address]struct{}) (*evm.Result, types.AccessList, error) {
+func (s *Simulation) runListed(ctx context.Context, warm map[common.Address]struct{}) (*evm.Result, types.AccessList, error) {
 	var tracer *logger.AccessListTracer
 	result, err := s.observe(ctx, func() *tracing.Hooks {
 		tracer = logger.NewAccessListTracer(nil, warm)

@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 
 	"weft.dev/weft/internal/evm/calltrace"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
@@ -40,7 +41,7 @@ type walk func(ctx context.Context, from cursor, do func([]protocol.Summary) err
 // A frameList is the JSON array of the wanted frames of a walk's transactions. It holds only where it is, and no transaction and no frame.
 // So a copy goes on from the same place, and a stream can wait for its client at no cost.
 type frameList struct {
-	*backend
+	Replayer
 	format calltrace.Format
 	walk   walk
 	wants  func(*calltrace.Frame) bool // nil wants all
@@ -49,19 +50,19 @@ type frameList struct {
 
 	at    cursor // the first transaction that is not finished
 	frame int    // the number of its first frame that is not
-	list
+	ethapi.ArrayWriter
 }
 
-func (b *backend) newFrameList(format calltrace.Format, from cursor, transactions walk) frameList {
-	return frameList{backend: b, format: format, walk: transactions, at: from, left: math.MaxInt}
+func (b Replayer) newFrameList(format calltrace.Format, from cursor, transactions walk) frameList {
+	return frameList{Replayer: b, format: format, walk: transactions, at: from, left: math.MaxInt}
 }
 
 // reply returns the whole list or, if that is too large for a reply, has it streamed.
 func (l frameList) reply(ctx context.Context) (text json.RawMessage, _ error) {
 	jsonrpc.OrStream(ctx, new(l).appendPart)
-	room, firstBlock, traced := min(limits.ListBytes, l.limits.ReplyBytes), l.at.block, 0
+	room, firstBlock, traced := min(limits.ListBytes, l.Limits.ReplyBytes), l.at.block, 0
 	err := l.walk(ctx, l.at, func(transactions []protocol.Summary) (err error) {
-		for part := range slices.Chunk(transactions, mostPartTransactions) {
+		for part := range slices.Chunk(transactions, ethapi.MostPartTransactions) {
 			if traced += len(part); traced > mostListedTransactions && part[len(part)-1].Place.Block != firstBlock {
 				return errLongRange
 			}
@@ -80,17 +81,17 @@ func (l frameList) reply(ctx context.Context) (text json.RawMessage, _ error) {
 	if err != nil && err != errEnough {
 		return nil, err
 	}
-	return l.close(text), nil
+	return l.Close(text), nil
 }
 
 // appendPart is the list's jsonrpc.Stream.
 func (l *frameList) appendPart(ctx context.Context, out []byte) (_ []byte, more bool, _ error) {
 	err := l.walk(ctx, l.at, func(transactions []protocol.Summary) (err error) {
-		most := mostPartTransactions
+		most := ethapi.MostPartTransactions
 		if l.frame > 0 { // this transaction may fill many more parts
 			most = 1
 		}
-		if out, _, err = l.appendTransactions(ctx, out, transactions[:min(most, len(transactions))], l.partBytes()); len(transactions) == 0 {
+		if out, _, err = l.appendTransactions(ctx, out, transactions[:min(most, len(transactions))], l.PartBytes()); len(transactions) == 0 {
 			return err
 		}
 		return cmp.Or(err, errEnough)
@@ -101,14 +102,14 @@ func (l *frameList) appendPart(ctx context.Context, out []byte) (_ []byte, more 
 	case err == errEnough && l.left > 0:
 		return out, true, nil
 	}
-	return l.close(out), false, nil
+	return l.Close(out), false, nil
 }
 
 // appendTransactions goes on until out has about room bytes, which makes it full, or the list has its count. The first transaction is the one at the cursor.
 func (l *frameList) appendTransactions(ctx context.Context, out []byte, transactions []protocol.Summary, room int) (_ []byte, isFull bool, _ error) {
 	replays, err := l.replaysOf(ctx, transactions, nil)
 	if err == nil {
-		err = l.awaitDebt(ctx)
+		err = l.AwaitDebt(ctx)
 	}
 	for i := 0; i < len(replays) && l.left > 0 && err == nil; {
 		if len(out) >= room {
@@ -149,7 +150,7 @@ func (l *frameList) appendRun(ctx context.Context, out []byte, r *replay, room i
 	}
 	out, l.left = slices.Grow(out, bytes), l.left-len(frames)
 	for _, f := range frames {
-		out = l.format.Append(l.next(out), f, r.origin)
+		out = l.format.Append(l.Next(out), f, r.origin)
 	}
 	return out, nil
 }
@@ -168,8 +169,8 @@ func (r *replay) frames(ctx context.Context, selection calltrace.Selection) (_ [
 	return frames, next, nil
 }
 
-// listFrames lists all of one transaction's. It returns errNoTransaction if there is no receipt.
-func (b *backend) listFrames(ctx context.Context, format calltrace.Format, hash common.Hash) (json.RawMessage, error) {
+// ListFrames lists all of one transaction's. It returns errNoTransaction if there is no receipt.
+func (b Replayer) ListFrames(ctx context.Context, format calltrace.Format, hash common.Hash) (json.RawMessage, error) {
 	of, err := b.saved(ctx, hash)
 	if err != nil {
 		return nil, err
@@ -180,11 +181,11 @@ func (b *backend) listFrames(ctx context.Context, format calltrace.Format, hash 
 		}
 		return do([]protocol.Summary{*of})
 	})
-	return readState(ctx, b, &blockRef{kind: byNumber, value: of.Place.Block}, func() (json.RawMessage, error) { return list.reply(ctx) })
+	return ethapi.ReadState(ctx, b.Backend, &ethapi.BlockRef{Kind: ethapi.ByNumber, Value: of.Place.Block}, func() (json.RawMessage, error) { return list.reply(ctx) })
 }
 
-// findFrames returns some frames of a transaction, without their data. Gas must bound those that are wanted to some thousands.
-func (b *backend) findFrames(ctx context.Context, hash common.Hash, wants func(*calltrace.Frame) bool) ([]*calltrace.Frame, error) {
+// FindFrames returns some frames of a transaction, without their data. Gas must bound those that are wanted to some thousands.
+func (b Replayer) FindFrames(ctx context.Context, hash common.Hash, wants func(*calltrace.Frame) bool) ([]*calltrace.Frame, error) {
 	_, r, err := b.replaySaved(ctx, hash, nil)
 	if err != nil {
 		return nil, err

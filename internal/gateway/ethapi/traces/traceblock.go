@@ -1,4 +1,4 @@
-package ethapi
+package traces
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
@@ -37,21 +38,21 @@ type transactionTrace struct {
 }
 
 func (d debug) TraceBlockByHash(ctx context.Context, hash common.Hash, config *traceConfig) ([]transactionTrace, error) {
-	return d.TraceBlockByNumber(ctx, hashRef(hash), config)
+	return d.TraceBlockByNumber(ctx, ethapi.HashRef(hash), config)
 }
 
 // TraceBlockByNumber has a trace for each transaction, system transactions included.
-func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *traceConfig) ([]transactionTrace, error) {
-	head, number, err := d.number(ctx, r)
+func (d debug) TraceBlockByNumber(ctx context.Context, r ethapi.BlockRef, config *traceConfig) ([]transactionTrace, error) {
+	head, number, err := d.NumberOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	jsonrpc.OrStream(ctx, d.streamBlock(head, number, func(ctx context.Context, part []protocol.Summary) ([]element, error) {
+	jsonrpc.OrStream(ctx, d.StreamBlock(head, number, func(ctx context.Context, part []protocol.Summary) ([]ethapi.Element, error) {
 		return d.encodeTraces(ctx, part, config)
 	}))
 	all := []transactionTrace{}
 	var bytes atomic.Int64
-	err = d.inParts(ctx, head, number, d.incidentalBytes(), func(part []protocol.Summary, _ bool) error {
+	err = d.InParts(ctx, head, number, d.IncidentalBytes(), func(part []protocol.Summary, _ bool) error {
 		traces, err := d.traceAll(ctx, part, config, &bytes)
 		if all = append(all, traces...); jsonrpc.MayStream(ctx) && slices.ContainsFunc(traces, func(t transactionTrace) bool { return t.isStreamable }) {
 			return share.LimitError{Bytes: limits.TraceBytes}
@@ -65,14 +66,14 @@ func (d debug) TraceBlockByNumber(ctx context.Context, r blockRef, config *trace
 }
 
 // encodeTraces ends with the first trace that must itself be streamed.
-func (d debug) encodeTraces(ctx context.Context, part []protocol.Summary, config *traceConfig) (elements []element, _ error) {
+func (d debug) encodeTraces(ctx context.Context, part []protocol.Summary, config *traceConfig) (elements []ethapi.Element, _ error) {
 	traces, err := d.traceAll(ctx, part, config, new(atomic.Int64))
 	for i, trace := range traces {
 		start := []byte(`{"txHash":"` + trace.TxHash.Hex() + `","result":`)
 		if trace.isStreamable {
 			rest, err := d.streamTrace(ctx, part[i], config)
 			if err != errStreamTooLarge {
-				return append(elements, element{start, enclose(nil, rest, []byte("}"))}), err
+				return append(elements, ethapi.Element{Text: start, Rest: ethapi.Enclose(nil, rest, []byte("}"))}), err
 			}
 			trace.Error = err.Error()
 		}
@@ -80,7 +81,7 @@ func (d debug) encodeTraces(ctx context.Context, part []protocol.Summary, config
 		if err != nil {
 			return nil, err
 		}
-		elements = append(elements, element{text: text})
+		elements = append(elements, ethapi.Element{Text: text})
 	}
 	return elements, err
 }
@@ -91,7 +92,7 @@ func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, co
 	if err != nil {
 		return nil, err
 	}
-	if err := d.awaitDebt(ctx); err != nil {
+	if err := d.AwaitDebt(ctx); err != nil {
 		return nil, err
 	}
 	traces := make([]transactionTrace, len(replays))
@@ -112,8 +113,8 @@ func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, co
 }
 
 // replaysOf fetches the state for each of a block's transactions. That may wait for any group, so the client pays first, and holds no turn meanwhile.
-func (b *backend) replaysOf(ctx context.Context, transactions []protocol.Summary, config *traceConfig) ([]*replay, error) {
-	if err := b.work.Pay(ctx, identity.Of(ctx), time.Duration(len(transactions))*replayRequests*chain.RequestCost); err != nil {
+func (b Replayer) replaysOf(ctx context.Context, transactions []protocol.Summary, config *traceConfig) ([]*replay, error) {
+	if err := b.Work.Pay(ctx, identity.Of(ctx), time.Duration(len(transactions))*replayRequests*chain.RequestCost); err != nil {
 		return nil, err
 	}
 	replays := make([]*replay, len(transactions))
@@ -129,7 +130,7 @@ func inParallel(ctx context.Context, n, atOnce int, do func(ctx context.Context,
 	group.SetLimit(atOnce)
 	for i := range n {
 		group.Go(func() (err error) {
-			defer survive(&err)
+			defer ethapi.Survive(&err)
 			if err := ctx.Err(); err != nil {
 				return err
 			}

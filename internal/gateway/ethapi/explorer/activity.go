@@ -1,4 +1,4 @@
-package ethapi
+package explorer
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -27,32 +28,34 @@ const (
 )
 
 // A timedReceipt has one more field, for Otterscan.
-type timedReceipt struct{ receipt receipt }
+type timedReceipt struct{ receipt ethapi.Receipt }
 
 // MarshalJSON implements json.Marshaler.
 func (r timedReceipt) MarshalJSON() ([]byte, error) {
 	b := r.receipt.AppendJSON(nil)
-	return append(strconv.AppendUint(append(b[:len(b)-1], `,"timestamp":`...), r.receipt.place.Time, 10), '}'), nil
+	return append(strconv.AppendUint(append(b[:len(b)-1], `,"timestamp":`...), r.receipt.Place.Time, 10), '}'), nil
 }
 
 // A transactionList has a receipt for each transaction.
 type transactionList struct {
-	Transactions []*transaction `json:"txs"`
-	Receipts     []timedReceipt `json:"receipts"`
+	Transactions []*ethapi.Transaction `json:"txs"`
+	Receipts     []timedReceipt        `json:"receipts"`
 }
 
-func newTransactionList() transactionList { return transactionList{[]*transaction{}, []timedReceipt{}} }
+func newTransactionList() transactionList {
+	return transactionList{[]*ethapi.Transaction{}, []timedReceipt{}}
+}
 
 func (l *transactionList) add(ctx context.Context, s *protocol.Summary, outcome *entry.Outcome) error {
-	if err := share.Reserve(ctx, bareTransactionBytes+2*len(s.Raw)+bareReceiptBytes+2*len(outcome.Output)+logsBytes(outcome.Logs)); err != nil {
+	if err := share.Reserve(ctx, bareTransactionBytes+2*len(s.Raw)+ethapi.BareReceiptBytes+2*len(outcome.Output)+ethapi.LogsBytes(outcome.Logs)); err != nil {
 		return err
 	}
-	described, err := newTransaction(s.Raw, s.Sender, &s.Place)
+	described, err := ethapi.NewTransaction(s.Raw, s.Sender, &s.Place)
 	if err != nil {
 		return err
 	}
-	tx, err := decode(s.Raw, s.Sender, s.Hash)
-	l.Transactions, l.Receipts = append(l.Transactions, described), append(l.Receipts, timedReceipt{receipt{tx: tx, place: &s.Place, outcome: outcome}})
+	tx, err := ethapi.DecodeSaved(s.Raw, s.Sender, s.Hash)
+	l.Transactions, l.Receipts = append(l.Transactions, described), append(l.Receipts, timedReceipt{ethapi.Receipt{Tx: tx, Place: &s.Place, Outcome: outcome}})
 	return err
 }
 
@@ -65,8 +68,8 @@ func searchAll(head chain.Head, relation protocol.Relation, address common.Addre
 
 // pageBefore returns the newest transactions before a position, and the position to give for the next page, or nil at the chain's beginning.
 // If an old chain came before the log, the page before position 1 is an error.
-func (b *backend) pageBefore(ctx context.Context, relation protocol.Relation, address common.Address, before *position) (*protocol.FindActivityReply, *hexutil.Uint64, error) {
-	head, err := b.chain.Head(ctx)
+func (b weft) pageBefore(ctx context.Context, relation protocol.Relation, address common.Address, before *ethapi.Position) (*protocol.FindActivityReply, *hexutil.Uint64, error) {
+	head, err := b.Chain.Head(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -75,17 +78,17 @@ func (b *backend) pageBefore(ctx context.Context, relation protocol.Relation, ad
 		search.Last = min(search.Last, entry.Position(max(*before, 1)-1))
 	}
 	if before != nil && search.IsDone() {
-		return page, nil, b.chain.CheckOwn(0)
+		return page, nil, b.Chain.CheckOwn(0)
 	}
 	for began := time.Now(); !search.IsDone(); {
 		if len(page.Transactions) > 0 || time.Since(began) > activityTime {
 			return page, new(hexutil.Uint64(page.Through)), nil
 		}
-		if page, err = b.chain.Activity(ctx, search); err != nil {
+		if page, err = b.Chain.Activity(ctx, search); err != nil {
 			return nil, nil, err
 		}
 	}
-	if b.chain.HasOldChain() {
+	if b.Chain.HasOldChain() {
 		return page, new(hexutil.Uint64(1)), nil
 	}
 	return page, nil, nil
@@ -97,7 +100,7 @@ type transactionPage struct {
 }
 
 // GetTransactionsByAddress returns a page of those that touched an address, newest first. Unlike Otterscan's, it may end within a block.
-func (w weft) GetTransactionsByAddress(ctx context.Context, address common.Address, before *position) (*transactionPage, error) {
+func (w weft) GetTransactionsByAddress(ctx context.Context, address common.Address, before *ethapi.Position) (*transactionPage, error) {
 	found, next, err := w.pageBefore(ctx, protocol.Touches, address, before)
 	page := &transactionPage{newTransactionList(), next}
 	for i := 0; err == nil && i < len(found.Transactions); i++ {
@@ -107,12 +110,12 @@ func (w weft) GetTransactionsByAddress(ctx context.Context, address common.Addre
 }
 
 type transferPage struct {
-	Logs events          `json:"logs"`
+	Logs ethapi.Events   `json:"logs"`
 	Next *hexutil.Uint64 `json:"next"`
 }
 
 // GetTokenTransfers returns a page of the logs that say that tokens have gone from an address or to it, newest first.
-func (w weft) GetTokenTransfers(ctx context.Context, address common.Address, before *position) (*transferPage, error) {
+func (w weft) GetTokenTransfers(ctx context.Context, address common.Address, before *ethapi.Position) (*transferPage, error) {
 	found, next, err := w.pageBefore(ctx, protocol.MovesTokens, address, before)
 	if err != nil {
 		return nil, err
@@ -137,8 +140,8 @@ type otsPage struct {
 }
 
 // SearchTransactionsBefore returns the newest that touched an address before a block. Block 0 means the end of the log.
-func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Address, block count, size pageSize) (*otsPage, error) {
-	head, err := o.chain.Head(ctx)
+func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Address, block ethapi.Count, size pageSize) (*otsPage, error) {
+	head, err := o.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -152,20 +155,20 @@ func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Addres
 	}
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
 	if isAll && len(list.Transactions) == 0 {
-		err = o.chain.CheckOwn(0)
+		err = o.Chain.CheckOwn(0)
 	}
-	return &otsPage{list, block == 0, isAll && !o.chain.HasOldChain()}, err
+	return &otsPage{list, block == 0, isAll && !o.Chain.HasOldChain()}, err
 }
 
 // SearchTransactionsAfter returns the oldest that touched an address after a block.
-func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address, block count, size pageSize) (*otsPage, error) {
-	head, err := o.chain.Head(ctx)
+func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address, block ethapi.Count, size pageSize) (*otsPage, error) {
+	head, err := o.Chain.Head(ctx)
 	if err != nil {
 		return nil, err
 	}
 	first := entry.Position(1)
-	if uint64(block) != o.chain.GenesisBlock {
-		span, err := o.span(ctx, head, min(uint64(block), head.Number()))
+	if uint64(block) != o.Chain.GenesisBlock {
+		span, err := o.SpanOf(ctx, head, min(uint64(block), head.Number()))
 		if err != nil {
 			return nil, err
 		}
@@ -184,7 +187,7 @@ func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address
 
 // searchThrough returns a search up to the end of a block, newest first. It waits for that end, since Otterscan goes on from the next block.
 func (o ots) searchThrough(ctx context.Context, head chain.Head, block uint64, address common.Address, size pageSize) (*protocol.FindActivityRequest, error) {
-	span, err := o.span(ctx, head, block)
+	span, err := o.SpanOf(ctx, head, block)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +202,7 @@ func (o ots) wholeBlocks(ctx context.Context, search *protocol.FindActivityReque
 	list := newTransactionList()
 	var last *entry.Place
 	for !search.IsDone() {
-		page, err := o.chain.Activity(ctx, search)
+		page, err := o.Chain.Activity(ctx, search)
 		if err != nil {
 			hasWholeBlock := last != nil && search.NewestFirst && search.Last <= last.Position-entry.Position(last.Index)
 			if hasWholeBlock && ctx.Err() == nil { // the next page has the error
