@@ -25,7 +25,7 @@ A firewall that answers for a running gateway by refusing connections looks the 
 
 `lab/promises -strict` passes its scenarios `pairs` and `events` with seed 5.
 
-The test of bug 86 now calls `Finish` where it called `Check`, and the pledges in the tests of `jsonrpc` have that method.
+The test of bug 86 now calls `Finish` where it called `Check`, and the effects in the tests of `jsonrpc` have that method.
 
 ## Cost
 - Availability: if a gateway freezes, is cut off or loses power in the few milliseconds around a write, that filter gives nothing until the gateway is back or removed. Other filters go on.
@@ -41,7 +41,7 @@ A gateway that is wiped or replaced was only read: it keeps no lease on disk, so
 With no fault at all, overlapping polls had their connections closed: [bug 131](bug-131-overlapping-polls-close-a-connection.md).
 A firewall that refuses connections was not tried. It is now in bug 86's row of the README, and in `docs/events.md`.
 
-The changed tests are as strict as before. The cursors' test fails if time ends a finishing lease, or a late renewal unmarks it. The pledges' test fails if the last bytes are written unchecked.
+The changed tests are as strict as before. The cursors' test fails if time ends a finishing lease, or a late renewal unmarks it. The effects' test fails if the last bytes are written unchecked.
 It passed if `Check` was called in place of `Finish`, so `TestNoCheckStandsInForFinish` was added. So was `TestALeaseEndsIfItsHolderIsNoMember`.
 
 The check of the promises now lets a poll wait for such a holder (`strandedFilters`). That excuses waits and errors, and never a skip or a repeat. It covers only a filter that was being polled at a gateway within 250 ms of that one's being paused or cut off.

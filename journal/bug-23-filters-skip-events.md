@@ -12,7 +12,7 @@ The cursor is now in the sequencers' replicated state (`order/cursors.go`), and 
 
 1. A poll that has events takes a *lease* on them, through the log. A filter has one lease at most, so another poll waits for it.
 2. Once the operating system has taken the whole reply, over HTTP or WebSocket, the gateway moves the cursor and tells the keepers too. If the result is not written,
-   because of a time-out, a limit, a client that has left or a write that failed, it gives the lease back. `jsonrpc.Pledge` ties this to the write.
+   because of a time-out, a limit, a client that has left or a write that failed, it gives the lease back. `jsonrpc.EffectOnDelivery` ties this to the write.
 
 A lease is renewed while its reply waits, as in a batch, and expires after 50 blocks otherwise. The next poll then asks the keepers whether the reply was written after all, and breaks it.
 A gateway [finishes a reply](bug-84-a-slow-reply-repeats-events.md) only if the sequencers have just confirmed its lease. So no skip depends on a clock: only a repeat does.
@@ -28,7 +28,7 @@ The same argument covers a gateway that dies next to its write. Just before and 
 can't be one step. We chose to repeat, which a client can notice by `position` and `logIndex`. A reader that needs more keeps its own cursor, with `eth_getLogs`.
 
 ## Tests
-- `TestAPledgeHoldsOnlyIfItsResultIsWritten`, in `internal/gateway/jsonrpc`.
+- `TestAnEffectHoldsOnlyIfItsResultIsWritten`, in `internal/gateway/jsonrpc`.
 - `TestTheEventsOfAGatewayThatDiedComeAgain` and `TestNoPollOvertakesOneWhoseReplyIsSlow`, in `internal/gateway/filters`.
 - `TestCursorsKeepTheirLeasesAcrossASnapshotAndAreSwept`, in `internal/sequencer/order`.
 - `TestTheEventsOfAReplyThatWasNeverWrittenComeAgain`, with real processes, in `lab/cases/reads`: a gateway is killed, paused or cut off while a batch holds its reply.

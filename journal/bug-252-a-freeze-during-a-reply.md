@@ -10,12 +10,12 @@ Also, a gateway was frozen for 8 s, ran for 2 ms, and was frozen for 4 s more. T
 The time that a reply takes to write was left out of the client's wait, so that a slow reader gets on. That left out the gateway's own pause too. And a second pause replaced the memory of the first, before the sockets had been read.
 
 ## Fix
-If the gateway has paused since a reply was begun, all the time since the request counts (`pledges.hold`). Pauses with less than a second between them are one (`pauses.unreadSince`).
+If the gateway has paused since a reply was begun, all the time since the request counts (`effects.hold`). Pauses with less than a second between them are one (`pauses.unreadSince`).
 
 A pause of under 2 s is not noticed. A freeze after the last check, in the moment of writing the last bytes, remains [bug 86](bug-86-a-reply-that-is-lost.md).
 
 ## Tests
-`TestAPledgeLapsesIfItsGatewayFreezesWhileItWritesTheReply` and `TestPausesInQuickSuccessionAreOne`, in `internal/gateway/jsonrpc`, fail without the fix. Both first cases were run again on real processes, and no event was missed.
+`TestAnEffectLapsesIfItsGatewayFreezesWhileItWritesTheReply` and `TestPausesInQuickSuccessionAreOne`, in `internal/gateway/jsonrpc`, fail without the fix. Both first cases were run again on real processes, and no event was missed.
 
 ## Cost
 Availability. A reply that takes over 9 s in all, and during which its gateway pauses, now ends in a closed connection, also for a client that would have waited. The next poll has its events. No format or message changed.

@@ -26,7 +26,7 @@ What a gateway can't see remains [bug 86](bug-86-a-reply-that-is-lost.md): a req
 - To send a ping, whose answer marks the end of the pile. A client's library may let the answer overtake its queue, or block on it just when the socket is full.
 
 ## Tests
-In `internal/gateway/jsonrpc`, `TestAPledgeLapsesIfItsRequestLayBehindAPile` and `TestAPledgeLapsesIfItsPostLayUnread` use real sockets, with and without TLS. All four cases fail without the fix.
+In `internal/gateway/jsonrpc`, `TestAnEffectLapsesIfItsRequestLayBehindAPile` and `TestAnEffectLapsesIfItsPostLayUnread` use real sockets, with and without TLS. All four cases fail without the fix.
 `TestASocketsRequestsAreAsOldAsAPauseUntilItsPileIsRead` has the bounds, on a fake clock. It was rewritten for the new mechanism, and takes in the test that was expected to fail. Two of its cases had asked for the old limits:
 a request after 5 s in which nothing was read, or after 20 s of a pile, counted as new.
 

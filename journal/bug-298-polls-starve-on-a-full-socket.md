@@ -51,7 +51,7 @@ A skipped event is worse than an error, so the change was taken out again. It ha
 A larger buffer for each socket was not built. It only moves the limit, and lets a stalled gateway's sockets take more of the kernel's memory.
 
 ## Test
-`TestAPromptPledgeHoldsOnASaturatedSocket`, in `internal/gateway/jsonrpc`, is expected to fail. It uses real sockets, with and without TLS, and both cases pass with the first attempt.
+`TestAPromptEffectHoldsOnASaturatedSocket`, in `internal/gateway/jsonrpc`, is expected to fail. It uses real sockets, with and without TLS, and both cases pass with the first attempt.
 
 ## It is only an error
-By reading `pledges.drop`: a poll that counts as late has its result replaced by the error, and its lease is settled as unwritten, so the cursor stays. The code is -32603, on which viem keeps its filter. The tests in `watch_linux_test.go` assert both the error and that the pledge did not hold.
+By reading `effects.drop`: a poll that counts as late has its result replaced by the error, and its lease is settled as unwritten, so the cursor stays. The code is -32603, on which viem keeps its filter. The tests in `watch_linux_test.go` assert both the error and that the effect did not hold.

@@ -19,7 +19,7 @@ It now waits for about 8 s, which is also what a batch that polls one filter twi
 What is left is the moment between that check and the news of the write: [bug 86](bug-86-a-reply-that-is-lost.md).
 
 ## Tests
-- `TestAReplyIsNotFinishedOnceItsPledgeHasLapsed`, in `internal/gateway/jsonrpc`, and `TestAGatewayThatCannotReachTheLogFinishesNoReply` and `TestAPollWaitsForOneThatHasRenewedItsLease`, in `internal/gateway/filters`.
+- `TestAReplyIsNotFinishedOnceItsEffectHasLapsed`, in `internal/gateway/jsonrpc`, and `TestAGatewayThatCannotReachTheLogFinishesNoReply` and `TestAPollWaitsForOneThatHasRenewedItsLease`, in `internal/gateway/filters`.
 - `TestAReplyThatWasOvertakenIsNeverFinished` and `TestAGatewayThatIsCutOffGivesNoEventsThatItHasHeld`, in `lab/cases/reads`, first showed the bug.
 
 ## Cost

@@ -68,7 +68,7 @@ A reply counted as given once the gateway's kernel had taken it. But a kernel ta
 To wait for the acknowledgement of the *whole* reply was turned down above, since a lost acknowledgement makes a repeat. The gateway now waits for that of all *but the last bytes*, before it writes those (`jsonrpc/delivery.go`).
 If it does not come, the reply is never finished and the cursor stays. No client can have used that reply, so this adds no repeat. Silence counts against the poll's 9 s, and a client that only reads slowly has 30 s from its last progress. At first those ran from the start, and a tester showed that a reader of 50 kB/s then never got past 2 MB of events. Only that tester's program checks this.
 
-`TestNoPledgeHoldsIfTheLinkToItsClientIsCut` and `TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply`, in `gateway/jsonrpc`, fail without it, over HTTP and WebSockets, with and without TLS.
+`TestNoEffectHoldsIfTheLinkToItsClientIsCut` and `TestNoEffectHoldsIfItsClientLeavesInTheMiddleOfTheReply`, in `gateway/jsonrpc`, fail without it, over HTTP and WebSockets, with and without TLS.
 
 A poll with events takes a round trip to its client longer, and the client's kernel may delay its acknowledgement, by 40 ms on Linux. A WebSocket's other messages wait behind it. Polls that overlap on one socket share that wait.
 

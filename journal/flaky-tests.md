@@ -48,7 +48,7 @@ Only the two of `platform/database` had waited for long: 2.2 s together, and now
 | Not converted | Why |
 |---|---|
 | Whatever makes a call through `platform/rpc`: the two 40 s tests of `history/catalog`, and the waits of `gateway/{submit,chain}`, `platform/{peers,snapshot,node}`, `host` and `relay` | We guessed that `net.Pipe` in place of the socket would do. With it the handshake ended, but the first call never did. The flusher is one goroutine for the process, and waits on a channel that was made outside the bubble, so the bubble's clock never advances. It also never returns, and its clock counts from the real start of the process. `rpc` would need a flusher and a clock for each network, and `nodetest` a listener in memory |
-| `jsonrpc`'s pledges (5 and 10 s), `objects`' buckets, `rpc`'s own tests | They use real sockets, and the pledges ask the kernel when a request arrived |
+| `jsonrpc`'s effects on delivery (5 and 10 s), `objects`' buckets, `rpc`'s own tests | They use real sockets, and those ask the kernel when a request arrived |
 | `platform/workers` | Its goroutines and its number of cores belong to the process |
 | `TestADamagedArchiveGivesNoWrongAnswer` | Tried: four seeds had not ended after 25 s. It gives a compaction of damaged files 100 ms, and fake time passes only while every goroutine waits |
 | Sleeps that make two goroutines overlap, as in `TestSmallAndLargeMergesRunBesideTheWriterAndReaders` | In a bubble the sleeper would wake only once the other had finished |

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
+	"weft.dev/weft/internal/gateway/jsonrpc/tcpinfo"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/clocktest"
 )
@@ -21,8 +23,8 @@ type lateListener struct{ net.Listener }
 
 func (l lateListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	for err == nil && (unreadOf(conn.(*net.TCPConn)).bytes == 0 || silenceOf(conn.(*net.TCPConn)) <= shortestPause+pulseEvery) {
-		time.Sleep(pulseEvery)
+	for err == nil && (tcpinfo.UnreadOf(conn.(*net.TCPConn)).Bytes == 0 || tcpinfo.SilenceOf(conn.(*net.TCPConn)) <= arrival.ShortestPause+arrival.PulseEvery) {
+		time.Sleep(arrival.PulseEvery)
 	}
 	return conn, err
 }
@@ -70,8 +72,8 @@ func TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed(t *testing.T) {
 	}
 	isAbandoned := func() bool {
 		watched, e := conn.(*watchedConn), new(exchange)
-		watched.pile = newPile(new(pauses), time.Now().Add(-2*shortestPause))
-		e.pledges.arrived = time.Now()
+		watched.pile = arrival.NewPile(new(arrival.Pauses), time.Now().Add(-2*arrival.ShortestPause))
+		e.effects.arrived = time.Now()
 		e.arriveOn(watched)
 		return e.isAbandoned
 	}

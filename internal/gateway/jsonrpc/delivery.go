@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"weft.dev/weft/internal/gateway/jsonrpc/tcpinfo"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -14,16 +15,9 @@ const (
 	sharedDeliveryBytes = 64 << 10
 )
 
-// outgoing is what was written to a connection, and has not been acknowledged.
-type outgoing struct {
-	bytes int
-	// isInFlight is false if none of it has been sent, because the client has no room for it.
-	isInFlight bool
-}
-
-// mayFinish reports whether the last bytes of a reply with pledges may be written, once all others have been.
+// mayFinish reports whether the last bytes of a reply with effects may be written, once all others have been.
 func (e *exchange) mayFinish(ctx context.Context) bool {
-	return e.awaitDelivery(ctx) && e.pledges.hold() && ctx.Err() == nil
+	return e.awaitDelivery(ctx) && e.effects.hold() && ctx.Err() == nil
 }
 
 // awaitDelivery reports whether the far end has acknowledged all that was written. The kernel takes megabytes for a client that is cut off, or has gone.
@@ -33,8 +27,8 @@ func (e *exchange) awaitDelivery(ctx context.Context) bool {
 	if c == nil {
 		return true
 	}
-	out := outgoingOf(c.TCPConn)
-	if heard := c.deliveredAt.Load(); heard != nil && heard.After(e.pledges.arrived) && out.bytes <= sharedDeliveryBytes {
+	out := tcpinfo.OutgoingOf(c.TCPConn)
+	if heard := c.deliveredAt.Load(); heard != nil && heard.After(e.effects.arrived) && out.Bytes <= sharedDeliveryBytes {
 		return true
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -42,20 +36,20 @@ func (e *exchange) awaitDelivery(ctx context.Context) bool {
 	stalled := time.AfterFunc(e.stall, cancel)
 	defer stalled.Stop()
 	var longestSilence time.Duration
-	for pause, movedAt := deliveryCheckEvery/64, time.Now(); out.bytes > 0; pause = min(2*pause, deliveryCheckEvery) {
-		if hasHungUp(c.TCPConn) || e.pledges.isLate(e.pledges.waited+longestSilence) || !wait.For(ctx, pause) {
+	for pause, movedAt := deliveryCheckEvery/64, time.Now(); out.Bytes > 0; pause = min(2*pause, deliveryCheckEvery) {
+		if tcpinfo.HasHungUp(c.TCPConn) || e.effects.isLate(e.effects.waited+longestSilence) || !wait.For(ctx, pause) {
 			return false
 		}
 		before := out
-		out, longestSilence = outgoingOf(c.TCPConn), max(longestSilence, time.Since(movedAt))
-		if out.bytes < before.bytes {
+		out, longestSilence = tcpinfo.OutgoingOf(c.TCPConn), max(longestSilence, time.Since(movedAt))
+		if out.Bytes < before.Bytes {
 			stalled.Reset(e.stall)
 		}
-		if out.bytes < before.bytes || !out.isInFlight {
+		if out.Bytes < before.Bytes || !out.IsInFlight {
 			movedAt = time.Now()
 		}
 	}
-	e.pledges.waited += longestSilence // a slow reader chooses to wait, and one that is cut off does not
+	e.effects.waited += longestSilence // a slow reader chooses to wait, and one that is cut off does not
 	c.deliveredAt.Store(new(time.Now()))
 	return true
 }

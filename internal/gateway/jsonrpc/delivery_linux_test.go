@@ -11,16 +11,18 @@ import (
 
 	"github.com/gorilla/websocket"
 	"golang.org/x/sys/unix"
+
+	"weft.dev/weft/internal/gateway/jsonrpc/tcpinfo"
 )
 
-func (p pledger) Pad(ctx context.Context, bytes int) []byte {
-	OnReply(ctx, testPledge{pledger: p})
+func (p effector) Pad(ctx context.Context, bytes int) []byte {
+	OnReply(ctx, testEffect{effector: p})
 	return make([]byte, bytes)
 }
 
 // deafen has the kernel drop every packet that comes for a connection, as a broken link does.
 func deafen(t *testing.T, conn *net.TCPConn) {
-	control(conn, func(fd int) {
+	tcpinfo.Control(conn, func(fd int) {
 		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll); err != nil {
 			t.Fatal(err)
@@ -63,20 +65,20 @@ func eachWayToAsk(t *testing.T, test func(t *testing.T, s *watchedServer, tcp *n
 	}
 }
 
-func TestNoPledgeHoldsIfTheLinkToItsClientIsCut(t *testing.T) {
+func TestNoEffectHoldsIfTheLinkToItsClientIsCut(t *testing.T) {
 	eachWayToAsk(t, func(t *testing.T, s *watchedServer, tcp *net.TCPConn, ask func(string)) {
 		deafen(t, tcp)
-		if ask(request(1, "pledge_make", `""`)); <-s.settled {
+		if ask(request(1, "effect_make", `""`)); <-s.settled {
 			t.Error("a reply that never arrived counts as given")
 		}
 	})
 }
 
 // The gateway's kernel has room for all of the reply, and the client's has not.
-func TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply(t *testing.T) {
+func TestNoEffectHoldsIfItsClientLeavesInTheMiddleOfTheReply(t *testing.T) {
 	eachWayToAsk(t, func(t *testing.T, s *watchedServer, tcp *net.TCPConn, ask func(string)) {
 		tcp.SetReadBuffer(32 << 10)
-		ask(request(1, "pledge_pad", "300000"))
+		ask(request(1, "effect_pad", "300000"))
 		if _, err := io.ReadFull(tcp, make([]byte, 4<<10)); err != nil {
 			t.Fatal(err)
 		}
@@ -87,11 +89,11 @@ func TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply(t *testing.T) {
 	})
 }
 
-func TestThePledgesOfRepliesThatArriveHold(t *testing.T) {
+func TestTheEffectsOfRepliesThatArriveHold(t *testing.T) {
 	eachWayToAsk(t, func(t *testing.T, s *watchedServer, tcp *net.TCPConn, ask func(string)) {
 		go io.Copy(io.Discard, tcp)
 		for _, bytes := range []string{"0", "300000", "0"} {
-			if ask(request(1, "pledge_pad", bytes)); !<-s.settled {
+			if ask(request(1, "effect_pad", bytes)); !<-s.settled {
 				t.Fatalf("a reply of %s bytes does not count as given", bytes)
 			}
 		}

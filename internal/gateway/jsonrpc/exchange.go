@@ -50,15 +50,15 @@ type exchange struct {
 	madeReplyRoom atomic.Bool // see holdDecoded
 	budget        share.Budget
 	overflowed    atomic.Bool // its replies have passed ReplyBytes, so no more are built
-	pledges       pledges     // whoever writes the reply settles them
+	effects       effects     // whoever writes the reply settles them
 	streams       streams
 	answered      chan struct{} // closed once the reply is on its way; nil unless a feed may wait for that
 }
 
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
 	now := time.Now()
-	arrived := s.pauses.arrival(now)
-	return &exchange{Server: s, name: name, from: from, socket: k, unread: s.pauses.unread(now), endTurn: func() {}, pledges: pledges{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	arrived := s.pauses.Earliest(now)
+	return &exchange{Server: s, name: name, from: from, socket: k, unread: s.pauses.Unread(now), endTurn: func() {}, effects: effects{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.
@@ -135,7 +135,7 @@ func (e *exchange) answer(ctx context.Context, parsed parsedRequest, deliver fun
 	withBuffer(func(b []byte) []byte {
 		index := parsed.Index
 		answer := e.run(ctx, parsed.Result, b)
-		if failure, ok := e.pledges.drop()[index]; ok {
+		if failure, ok := e.effects.drop()[index]; ok {
 			return failure
 		}
 		return answer
@@ -220,7 +220,7 @@ func (e *exchange) batch(ctx context.Context, batch gjson.Result) []byte {
 		e.waitingSends.add(wait, int(together.answerBytes.Load())/waitBytes)
 	}
 	running.Wait()
-	size, failures := 1, e.pledges.drop()
+	size, failures := 1, e.effects.drop()
 	for i := range answers {
 		if failure, ok := failures[indexes[i]]; ok {
 			answers[i] = failure
@@ -262,10 +262,10 @@ func (e *exchange) run(ctx context.Context, element gjson.Result, b []byte) []by
 		return reply
 	}
 	e.endTurn()
-	slot := new(pledgeSlot)
-	reply, err = e.dispatch(context.WithValue(ctx, pledgeKey{}, slot), &c, b)
+	slot := new(effectSlot)
+	reply, err = e.dispatch(context.WithValue(ctx, effectKey{}, slot), &c, b)
 	reply = c.conclude(b, reply, err)
-	e.pledges.keep(slot, element.Index, c.id, reply)
+	e.effects.keep(slot, element.Index, c.id, reply)
 	return reply
 }
 

@@ -10,17 +10,18 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/peers"
 )
 
-type slowPledge struct{ check, finish time.Duration }
+type slowEffect struct{ check, finish time.Duration }
 
-func (p slowPledge) Check() error  { time.Sleep(p.check); return nil }
-func (p slowPledge) Finish() error { time.Sleep(p.finish); return nil }
-func (slowPledge) Settle(bool)     {}
+func (p slowEffect) Check() error  { time.Sleep(p.check); return nil }
+func (p slowEffect) Finish() error { time.Sleep(p.finish); return nil }
+func (slowEffect) Settle(bool)     {}
 
-func TestAPledgeLapsesOnceItsClientMayHaveGivenUp(t *testing.T) {
+func TestAnEffectLapsesOnceItsClientMayHaveGivenUp(t *testing.T) {
 	for _, c := range []struct {
 		call, check, write, finish time.Duration // in seconds
 		begun, finished            bool
@@ -32,11 +33,11 @@ func TestAPledgeLapsesOnceItsClientMayHaveGivenUp(t *testing.T) {
 		{write: 25, begun: true, finished: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ps := pledges{pauses: new(pauses), patience: 9 * time.Second, arrived: time.Now(), byCall: map[int]heldPledge{0: {slowPledge{c.check * time.Second, c.finish * time.Second}, "1"}}}
+			es := effects{pauses: new(arrival.Pauses), patience: 9 * time.Second, arrived: time.Now(), byCall: map[int]heldEffect{0: {slowEffect{c.check * time.Second, c.finish * time.Second}, "1"}}}
 			time.Sleep(c.call * time.Second)
-			begun := len(ps.drop()) == 0
+			begun := len(es.drop()) == 0
 			time.Sleep(c.write * time.Second)
-			if finished := begun && ps.hold(); begun != c.begun || finished != c.finished {
+			if finished := begun && es.hold(); begun != c.begun || finished != c.finished {
 				t.Errorf("%+v: begun is %v, and finished %v", c, begun, finished)
 			}
 		})
@@ -44,41 +45,41 @@ func TestAPledgeLapsesOnceItsClientMayHaveGivenUp(t *testing.T) {
 }
 
 func TestARequestThatIsReadAfterAPauseMayBeAsOldAsThat(t *testing.T) {
-	var p pauses
+	var p arrival.Pauses
 	at := func(ms int64) time.Time { return time.UnixMilli(1e9 + ms) }
 	expect := func(read, want int64) {
 		t.Helper()
-		if got := p.arrival(at(read)); !got.Equal(at(want)) {
+		if got := p.Earliest(at(read)); !got.Equal(at(want)) {
 			t.Errorf("one that is read at %d ms has come at %v, want %d ms", read, got.Sub(at(0)), want)
 		}
 	}
-	p.pulse(at(0))
+	p.Pulse(at(0))
 	expect(200, 200)
 	expect(15_000, 0) // before the next pulse
-	p.pulse(at(15_000))
-	p.pulse(at(15_250))
+	p.Pulse(at(15_000))
+	p.Pulse(at(15_250))
 	expect(15_300, 0)
 	expect(16_100, 16_100)
 }
 
 func TestPausesInQuickSuccessionAreOne(t *testing.T) {
-	var p pauses
+	var p arrival.Pauses
 	at := func(ms int64) time.Time { return time.UnixMilli(1e9 + ms) }
-	p.pulse(at(0))
-	p.pulse(at(8_000))
-	beforePulse := p.arrival(at(12_000))
-	p.pulse(at(12_000))
-	if afterPulse := p.arrival(at(12_100)); !beforePulse.Equal(at(0)) || !afterPulse.Equal(at(0)) {
+	p.Pulse(at(0))
+	p.Pulse(at(8_000))
+	beforePulse := p.Earliest(at(12_000))
+	p.Pulse(at(12_000))
+	if afterPulse := p.Earliest(at(12_100)); !beforePulse.Equal(at(0)) || !afterPulse.Equal(at(0)) {
 		t.Errorf("requests are taken to have come at %v and %v", beforePulse.Sub(at(0)), afterPulse.Sub(at(0)))
 	}
-	p.pulse(at(13_000))
-	p.pulse(at(16_000))
-	if got := p.arrival(at(16_100)); !got.Equal(at(13_000)) {
+	p.Pulse(at(13_000))
+	p.Pulse(at(16_000))
+	if got := p.Earliest(at(16_100)); !got.Equal(at(13_000)) {
 		t.Errorf("after a pause of its own, a request is taken to have come at %v", got.Sub(at(0)))
 	}
 }
 
-func TestAPledgeLapsesIfItsGatewayFreezesWhileItWritesTheReply(t *testing.T) {
+func TestAnEffectLapsesIfItsGatewayFreezesWhileItWritesTheReply(t *testing.T) {
 	for _, c := range []struct {
 		before, frozen, running time.Duration // in seconds: a pause before the request, and then two parts of the write
 		finished                bool
@@ -90,23 +91,23 @@ func TestAPledgeLapsesIfItsGatewayFreezesWhileItWritesTheReply(t *testing.T) {
 		{before: 12, running: 25, finished: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var p pauses
+			var p arrival.Pauses
 			run := func(seconds time.Duration) {
-				for range seconds * time.Second / pulseEvery {
-					p.pulse(time.Now())
-					time.Sleep(pulseEvery)
+				for range seconds * time.Second / arrival.PulseEvery {
+					p.Pulse(time.Now())
+					time.Sleep(arrival.PulseEvery)
 				}
 			}
 			run(1)
 			time.Sleep(c.before * time.Second)
 			run(2)
-			ps := pledges{pauses: &p, patience: 9 * time.Second, arrived: p.arrival(time.Now()), byCall: map[int]heldPledge{0: {slowPledge{}, "1"}}}
-			if len(ps.drop()) > 0 {
+			es := effects{pauses: &p, patience: 9 * time.Second, arrived: p.Earliest(time.Now()), byCall: map[int]heldEffect{0: {slowEffect{}, "1"}}}
+			if len(es.drop()) > 0 {
 				t.Fatalf("%+v: the reply was not begun", c)
 			}
 			time.Sleep(c.frozen * time.Second)
 			run(c.running)
-			if finished := ps.hold(); finished != c.finished {
+			if finished := es.hold(); finished != c.finished {
 				t.Errorf("%+v: finished is %v", c, finished)
 			}
 		})

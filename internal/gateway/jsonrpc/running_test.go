@@ -172,7 +172,7 @@ func TestBatchesOfEveryShapeMakeWay(t *testing.T) {
 func TestABatchThatMakesWayKeepsItsOtherAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, batches = 16 << 20, 100
-		stall, p := make(stalled), pledger{make(chan bool, batches)}
+		stall, p := make(stalled), effector{make(chan bool, batches)}
 		s := newServer(t, cluster.Limits{HeldBytes: limit}, map[string]Send{
 			"send": func(ctx context.Context, _ []gjson.Result, done func(Result, error)) {
 				share.HandOver(ctx)
@@ -182,11 +182,11 @@ func TestABatchThatMakesWayKeepsItsOtherAnswers(t *testing.T) {
 				}()
 			},
 		})
-		if err := errors.Join(s.api.Reads.RegisterName("stalled", stall), s.api.Reads.RegisterName("pledge", p)); err != nil {
+		if err := errors.Join(s.api.Reads.RegisterName("stalled", stall), s.api.Reads.RegisterName("effect", p)); err != nil {
 			t.Fatal(err)
 		}
 		waits := request(1, "stalled_wait", "")
-		body := batchOf(request(1, "send", ""), request(1, "pledge_make", `""`), waits, waits) + strings.Repeat(" ", 100_000)
+		body := batchOf(request(1, "send", ""), request(1, "effect_make", `""`), waits, waits) + strings.Repeat(" ", 100_000)
 		var posts sync.WaitGroup
 		var replies [batches]string
 		for i := range batches {

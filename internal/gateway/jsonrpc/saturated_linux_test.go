@@ -31,7 +31,7 @@ func (c laggingConn) Read(b []byte) (int, error) {
 }
 
 // The client keeps a megabyte of calls in flight, and polls among them.
-func TestAPromptPledgeHoldsOnASaturatedSocket(t *testing.T) {
+func TestAPromptEffectHoldsOnASaturatedSocket(t *testing.T) {
 	known.Bug(t, 298).MayFailWith("request timed out")
 	eachWatchedServer(t, func(t *testing.T, s *watchedServer) {
 		go s.Serve(t.Context(), laggingListener{s.listener})
@@ -45,7 +45,7 @@ func TestAPromptPledgeHoldsOnASaturatedSocket(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		call, poll := request(1, "test_echo", `""`)+strings.Repeat(" ", 8<<10), request(2, "pledge_make", `""`)
+		call, poll := request(1, "test_echo", `""`)+strings.Repeat(" ", 8<<10), request(2, "effect_make", `""`)
 		for range 128 {
 			send(call)
 		}

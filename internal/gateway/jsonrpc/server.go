@@ -27,6 +27,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/workers"
@@ -49,7 +50,7 @@ type API struct {
 	// Streamed names the Reads that may use OrStream. Any other that calls one of them for a part of its result gets no stream.
 	Streamed []string
 	// Patience is how long a client is sure to wait for a reply, or 0 if it waits for ever. It may then give up without
-	// a sign, as behind a proxy or on a WebSocket. So no Pledge holds once the gateway has kept its client waiting for longer.
+	// a sign, as behind a proxy or on a WebSocket. So no EffectOnDelivery holds once the gateway has kept its client waiting for longer.
 	Patience time.Duration
 	// Work is charged for the large parts of replies. It may be nil.
 	Work *share.Work
@@ -83,7 +84,7 @@ type Server struct {
 	reads                         *runningReads
 	waitingSends, waitingPosts    *waitList
 	backoffs                      *share.Pool
-	pauses                        pauses
+	pauses                        arrival.Pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
 	socketReserve             *reserve
@@ -162,7 +163,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 
 // Serve answers clients until the context ends, which cuts off the calls in flight. To avoid that, call Drain first.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	go s.pauses.watch(ctx)
+	go s.pauses.Watch(ctx)
 	s.http.ReadHeaderTimeout = s.stall
 	defer s.abortCalls()
 	defer s.hangUpAll()
@@ -264,12 +265,12 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request, from *client)
 			w.Header().Set("Connection", "close")
 		}
 		setDeadline(w, time.Now().Add(s.stall))
-		if !e.pledges.any() {
+		if !e.effects.any() {
 			e.respond(w, r, reply)
 			return
 		}
 		// Afterwards the client may hang up because it has the reply.
-		e.pledges.settle(respondIf(w, e.declineStreams(reply), func() bool {
+		e.effects.settle(respondIf(w, e.declineStreams(reply), func() bool {
 			setDeadline(w, time.Time{}) // that wait has its own
 			defer func() { setDeadline(w, time.Now().Add(s.stall)) }()
 			return e.mayFinish(r.Context())

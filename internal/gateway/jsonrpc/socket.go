@@ -10,6 +10,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -58,7 +59,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request, from *clien
 	}
 	watched := watchedOf(r)
 	if watched != nil {
-		watched.pile = newPile(&s.pauses, opened)
+		watched.pile = arrival.NewPile(&s.pauses, opened)
 	}
 	ctx, endSocket := context.WithCancel(context.WithoutCancel(r.Context()))
 	running, endCalls := context.WithCancel(r.Context())
@@ -143,12 +144,12 @@ func (e *exchange) answerOnSocket(parsed parsedRequest) {
 	defer e.held.release()
 	e.answer(k.running, parsed, func(reply []byte) {
 		isCounted := e.budget.Covers(len(reply))
-		if !e.pledges.any() {
+		if !e.effects.any() {
 			k.writeThrough(nil, reply, isCounted)
 			return
 		}
 		g := &gate{mayPass: func() bool { return e.mayFinish(k.ctx) }}
-		e.pledges.settle(k.writeThrough(g, reply, isCounted) && k.conn.NetConn().(*coalescer).awaitWritten(g))
+		e.effects.settle(k.writeThrough(g, reply, isCounted) && k.conn.NetConn().(*coalescer).awaitWritten(g))
 	})
 }
 

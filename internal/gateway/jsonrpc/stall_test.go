@@ -16,7 +16,7 @@ func TestARequestThatIsReadAfterAStallMayBeAsOldAsThat(t *testing.T) {
 			if got := s.newExchange("client", nil, nil).unread; got.Milliseconds() != wantMs {
 				t.Errorf("it has lain unread for %v, want %d ms", got, wantMs)
 			}
-			s.pauses.pulse(time.Now())
+			s.pauses.Pulse(time.Now())
 		}
 		expect(0, 0)
 		expect(500, 0)

@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
+	"weft.dev/weft/internal/gateway/jsonrpc/tcpinfo"
 )
 
 // A read that takes over longRead may have been kept off its core, so the kernel is asked when its bytes came.
-const longRead = afterPause / 10
+const longRead = arrival.AfterPause / 10
 
 // Watch lets a Server see how long its requests have lain unread (see API.Patience), and whether its replies arrive. It must lie beneath TLS, which reads ahead.
 func Watch(tcp net.Listener) net.Listener { return watchedListener{tcp} }
@@ -25,7 +28,7 @@ func (l watchedListener) Accept() (net.Conn, error) {
 
 type watchedConn struct {
 	*net.TCPConn
-	pile *pile // nil until it is a WebSocket
+	pile *arrival.Pile // nil until it is a WebSocket
 	// deliveredAt is when awaitDelivery last found all acknowledged.
 	deliveredAt atomic.Pointer[time.Time]
 }
@@ -49,13 +52,13 @@ func (c *watchedConn) Read(b []byte) (int, error) {
 		return c.TCPConn.Read(b)
 	}
 	from := time.Now()
-	held := unreadOf(c.TCPConn)
+	held := tcpinfo.UnreadOf(c.TCPConn)
 	n, err := c.TCPConn.Read(b)
 	to := time.Now()
 	if took := to.Sub(from); took > longRead {
-		to = to.Add(-min(silenceOf(c.TCPConn), took))
+		to = to.Add(-min(tcpinfo.SilenceOf(c.TCPConn), took))
 	}
-	c.pile.read(from, to, held, n)
+	c.pile.NoteRead(from, to, held, n)
 	return n, err
 }
 
@@ -65,9 +68,9 @@ func (c *watchedConn) arrival(t time.Time) time.Time {
 	case c == nil:
 		return t
 	case c.pile != nil:
-		return earlier(t, c.pile.since)
+		return arrival.Earlier(t, c.pile.Since)
 	}
-	return earlier(t, time.Now().Add(-silenceOf(c.TCPConn))) // over HTTP, nothing follows a request until it has been answered
+	return arrival.Earlier(t, time.Now().Add(-tcpinfo.SilenceOf(c.TCPConn))) // over HTTP, nothing follows a request until it has been answered
 }
 
 // A client that has given up on a send may since have been refused elsewhere, and must not see that copy run after all.
@@ -75,6 +78,6 @@ var errAbandoned = Errorf(Unknown, "outcome unknown (the client had hung up befo
 
 // arriveOn notes what is known of a request that has just been read. The connection may be nil.
 func (e *exchange) arriveOn(c *watchedConn) {
-	e.conn, e.pledges.arrived = c, c.arrival(e.pledges.arrived)
-	e.isAbandoned = c != nil && time.Since(e.pledges.arrived) > shortestPause && hasHungUp(c.TCPConn)
+	e.conn, e.effects.arrived = c, c.arrival(e.effects.arrived)
+	e.isAbandoned = c != nil && time.Since(e.effects.arrived) > arrival.ShortestPause && tcpinfo.HasHungUp(c.TCPConn)
 }

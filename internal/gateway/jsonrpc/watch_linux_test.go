@@ -13,6 +13,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/tidwall/gjson"
 
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/clocktest"
 )
@@ -22,7 +23,7 @@ const lateBy = 5 * time.Second
 
 type watchedServer struct {
 	*Server
-	pledger
+	effector
 	listener net.Listener
 	client   *tls.Config // nil without TLS
 	scheme   string      // "s" with it
@@ -33,10 +34,10 @@ func eachWatchedServer(t *testing.T, test func(*testing.T, *watchedServer)) {
 	for name, scheme := range map[string]string{"plain": "", "TLS": "s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &watchedServer{Server: newServer(t, cluster.Limits{}, nil), pledger: pledger{make(chan bool, 8)}, scheme: scheme}
+			s := &watchedServer{Server: newServer(t, cluster.Limits{}, nil), effector: effector{make(chan bool, 8)}, scheme: scheme}
 			s.api.Patience = lateBy
 			tcp := clocktest.Listen(t)
-			if err := s.api.Reads.RegisterName("pledge", s.pledger); err != nil {
+			if err := s.api.Reads.RegisterName("effect", s.effector); err != nil {
 				t.Fatal("setting up: ", err)
 			}
 			if s.listener = Watch(tcp); scheme != "" {
@@ -50,7 +51,7 @@ func eachWatchedServer(t *testing.T, test func(*testing.T, *watchedServer)) {
 }
 
 // The gateway never pauses. Only its reader is held up.
-func TestAPledgeLapsesIfItsRequestLayBehindAPile(t *testing.T) {
+func TestAnEffectLapsesIfItsRequestLayBehindAPile(t *testing.T) {
 	eachWatchedServer(t, func(t *testing.T, s *watchedServer) {
 		go s.Serve(t.Context(), s.listener)
 		conn, _, err := (&websocket.Dialer{TLSClientConfig: s.client}).Dial("ws"+s.scheme+"://"+s.listener.Addr().String(), nil)
@@ -65,7 +66,7 @@ func TestAPledgeLapsesIfItsRequestLayBehindAPile(t *testing.T) {
 		for range 100 {
 			conn.WriteMessage(websocket.TextMessage, notification)
 		}
-		poll := request(1, "pledge_make", `""`)
+		poll := request(1, "effect_make", `""`)
 		conn.WriteMessage(websocket.TextMessage, []byte(poll))
 		time.Sleep(lateBy)
 		for range cap(s.starting) {
@@ -74,16 +75,16 @@ func TestAPledgeLapsesIfItsRequestLayBehindAPile(t *testing.T) {
 		if reply := exchangeOn(t, conn, ""); <-s.settled || reply.Get("error.message").Str != errTooLate.Error() {
 			t.Errorf("behind the pile: %s", reply.Raw)
 		}
-		for deadline := time.Now().Add(time.Minute); !exchangeOn(t, conn, poll).Get("result").Exists(); time.Sleep(afterPause / 4) {
+		for deadline := time.Now().Add(time.Minute); !exchangeOn(t, conn, poll).Get("result").Exists(); time.Sleep(arrival.AfterPause / 4) {
 			if <-s.settled || time.Now().After(deadline) {
-				t.Fatal("no later pledge held")
+				t.Fatal("no later effect held")
 			}
 		}
 	})
 }
 
 // The server is slow to turn to the second request on a connection.
-func TestAPledgeLapsesIfItsPostLayUnread(t *testing.T) {
+func TestAnEffectLapsesIfItsPostLayUnread(t *testing.T) {
 	eachWatchedServer(t, func(t *testing.T, s *watchedServer) {
 		s.http.ConnState = func(_ net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
@@ -102,7 +103,7 @@ func TestAPledgeLapsesIfItsPostLayUnread(t *testing.T) {
 			return gjson.ParseBytes(reply)
 		}
 		ask(request(1, "test_echo", `""`))
-		if reply := ask(request(1, "pledge_make", `""`)); <-s.settled || reply.Get("error.message").Str != errTooLate.Error() {
+		if reply := ask(request(1, "effect_make", `""`)); <-s.settled || reply.Get("error.message").Str != errTooLate.Error() {
 			t.Errorf("got %s", reply.Raw)
 		}
 	})

@@ -10,14 +10,14 @@ import (
 var onTheRealClock = map[string][]string{
 	"They ask the kernel when bytes arrived, whether they were delivered, or whether the client has left.": {
 		"TestAHandshakeWhoseClientHasLeftIsNotMade",
-		"TestAPledgeLapsesIfItsPostLayUnread",
-		"TestAPledgeLapsesIfItsRequestLayBehindAPile",
-		"TestAPromptPledgeHoldsOnASaturatedSocket",
+		"TestAnEffectLapsesIfItsPostLayUnread",
+		"TestAnEffectLapsesIfItsRequestLayBehindAPile",
+		"TestAPromptEffectHoldsOnASaturatedSocket",
 		"TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed",
 		"TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits",
-		"TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply",
-		"TestNoPledgeHoldsIfTheLinkToItsClientIsCut",
-		"TestThePledgesOfRepliesThatArriveHold",
+		"TestNoEffectHoldsIfItsClientLeavesInTheMiddleOfTheReply",
+		"TestNoEffectHoldsIfTheLinkToItsClientIsCut",
+		"TestTheEffectsOfRepliesThatArriveHold",
 	},
 	"They test the raw system calls of package rpc, and its alarm.": {
 		"TestAConnectionThatTakesNothingHoldsUpNoOther",

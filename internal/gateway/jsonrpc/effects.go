@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 )
 
 // finishTime is the part of API.Patience that is kept for finishing a reply which has been begun.
@@ -14,8 +16,8 @@ const finishTime = time.Second
 
 var errTooLate = errors.New("request timed out, and has had no effect: try again")
 
-// A Pledge is an effect of a call that is to last only if the call's result is written to its client.
-type Pledge interface {
+// An EffectOnDelivery is an effect of a call that is to last only if the call's result is written to its client.
+type EffectOnDelivery interface {
 	// Check is called before the reply is begun. If it fails, the client gets that error instead of the result.
 	// It may wait for some seconds.
 	Check() error
@@ -26,51 +28,51 @@ type Pledge interface {
 	Settle(written bool)
 }
 
-// OnReply ties a pledge to the result of the context's call. A call makes one at most.
-func OnReply(ctx context.Context, p Pledge) {
-	slot, ok := ctx.Value(pledgeKey{}).(*pledgeSlot)
+// OnReply ties an effect to the result of the context's call. A call makes one at most.
+func OnReply(ctx context.Context, p EffectOnDelivery) {
+	slot, ok := ctx.Value(effectKey{}).(*effectSlot)
 	if !ok {
 		p.Settle(true) // the caller has the result as soon as the method returns
 		return
 	}
 	slot.mu.Lock()
 	late := slot.closed
-	slot.pledge = p
+	slot.effect = p
 	slot.mu.Unlock()
 	if late {
 		p.Settle(false)
 	}
 }
 
-type pledgeKey struct{}
+type effectKey struct{}
 
-// A pledgeSlot takes the pledge of a call that is running.
-type pledgeSlot struct {
+// An effectSlot takes the effect of a call that is running.
+type effectSlot struct {
 	mu     sync.Mutex
-	pledge Pledge
+	effect EffectOnDelivery
 	closed bool
 }
 
-// pledges are those of an exchange whose results are in its reply, by where each call begins in the request.
-type pledges struct {
+// effects are those of an exchange whose results are in its reply, by where each call begins in the request.
+type effects struct {
 	mu     sync.Mutex
-	byCall map[int]heldPledge
+	byCall map[int]heldEffect
 
-	pauses   *pauses
+	pauses   *arrival.Pauses
 	patience time.Duration // see API.Patience
 	arrived  time.Time     // the request did, at the earliest
 	waited   time.Duration // from then until the reply was begun
 }
 
-type heldPledge struct {
-	Pledge
+type heldEffect struct {
+	EffectOnDelivery
 	id string
 }
 
-// keep takes the pledge of a call that has ended, if its result is in its answer. A time-out may have replaced that.
-func (ps *pledges) keep(slot *pledgeSlot, at int, id string, answer []byte) {
+// keep takes the effect of a call that has ended, if its result is in its answer. A time-out may have replaced that.
+func (es *effects) keep(slot *effectSlot, at int, id string, answer []byte) {
 	slot.mu.Lock()
-	p := slot.pledge
+	p := slot.effect
 	slot.closed = true
 	slot.mu.Unlock()
 	if p == nil {
@@ -80,33 +82,33 @@ func (ps *pledges) keep(slot *pledgeSlot, at int, id string, answer []byte) {
 		p.Settle(false)
 		return
 	}
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	if ps.byCall == nil {
-		ps.byCall = map[int]heldPledge{}
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	if es.byCall == nil {
+		es.byCall = map[int]heldEffect{}
 	}
-	ps.byCall[at] = heldPledge{p, id}
+	es.byCall[at] = heldEffect{p, id}
 }
 
 // The rest is for when all the exchange's calls have ended.
 
-// drop settles the pledges that no longer hold, and returns the answers that take the place of their calls'.
-func (ps *pledges) drop() (failures map[int][]byte) {
-	if !ps.any() {
+// drop settles the effects that no longer hold, and returns the answers that take the place of their calls'.
+func (es *effects) drop() (failures map[int][]byte) {
+	if !es.any() {
 		return nil
 	}
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	failures = map[int][]byte{}
-	errs := ps.broken(Pledge.Check)
-	if ps.waited = time.Since(ps.arrived); ps.isLate(ps.waited + finishTime) {
-		for at := range ps.byCall {
+	errs := es.broken(EffectOnDelivery.Check)
+	if es.waited = time.Since(es.arrived); es.isLate(es.waited + finishTime) {
+		for at := range es.byCall {
 			errs[at] = errTooLate
 		}
 	}
 	for at, err := range errs {
-		p := ps.byCall[at]
-		delete(ps.byCall, at)
+		p := es.byCall[at]
+		delete(es.byCall, at)
 		settling.Go(func() { p.Settle(false) })
 		failures[at] = appendFailure(nil, p.id, Errorf(Internal, "%v", err))
 	}
@@ -115,31 +117,31 @@ func (ps *pledges) drop() (failures map[int][]byte) {
 
 // hold reports whether the reply may be finished. The time that its client has taken to read does not count, or a slow reader would never get on.
 // But it does if the gateway has paused meanwhile, since the delay may then be the gateway's own.
-func (ps *pledges) hold() bool {
+func (es *effects) hold() bool {
 	asked := time.Now()
-	if len(ps.broken(Pledge.Finish)) > 0 {
+	if len(es.broken(EffectOnDelivery.Finish)) > 0 {
 		return false
 	}
-	now, begun := time.Now(), ps.arrived.Add(ps.waited)
-	if ps.pauses.between(begun, now) {
+	now, begun := time.Now(), es.arrived.Add(es.waited)
+	if es.pauses.HasPausedBetween(begun, now) {
 		asked = begun
 	}
-	return !ps.isLate(ps.waited + now.Sub(asked))
+	return !es.isLate(es.waited + now.Sub(asked))
 }
 
-func (ps *pledges) isLate(waited time.Duration) bool { return ps.patience > 0 && waited > ps.patience }
+func (es *effects) isLate(waited time.Duration) bool { return es.patience > 0 && waited > es.patience }
 
-func (ps *pledges) any() bool { return len(ps.byCall) > 0 }
+func (es *effects) any() bool { return len(es.byCall) > 0 }
 
 // broken checks all at once, so that no check grows old while the others are made.
-func (ps *pledges) broken(check func(Pledge) error) map[int]error {
+func (es *effects) broken(check func(EffectOnDelivery) error) map[int]error {
 	var checking sync.WaitGroup
 	errs := map[int]error{}
-	for at, p := range ps.byCall {
+	for at, p := range es.byCall {
 		checking.Go(func() {
 			if err := check(p); err != nil {
-				ps.mu.Lock()
-				defer ps.mu.Unlock()
+				es.mu.Lock()
+				defer es.mu.Unlock()
 				errs[at] = err
 			}
 		})
@@ -148,10 +150,10 @@ func (ps *pledges) broken(check func(Pledge) error) map[int]error {
 	return errs
 }
 
-// settle ends the pledges that are left.
-func (ps *pledges) settle(written bool) {
+// settle ends the effects that are left.
+func (es *effects) settle(written bool) {
 	var settling sync.WaitGroup
-	for _, p := range ps.byCall {
+	for _, p := range es.byCall {
 		settling.Go(func() { p.Settle(written) })
 	}
 	settling.Wait()

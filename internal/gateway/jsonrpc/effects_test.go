@@ -16,26 +16,26 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
-type pledger struct{ settled chan bool }
+type effector struct{ settled chan bool }
 
-type testPledge struct {
-	pledger
+type testEffect struct {
+	effector
 	lapsed bool
 }
 
-func (p testPledge) Settle(written bool) { p.settled <- written }
+func (p testEffect) Settle(written bool) { p.settled <- written }
 
-func (p testPledge) Finish() error { return p.Check() }
+func (p testEffect) Finish() error { return p.Check() }
 
-func (p testPledge) Check() error {
+func (p testEffect) Check() error {
 	if p.lapsed {
 		return errors.New("lapsed")
 	}
 	return nil
 }
 
-func (p pledger) Make(ctx context.Context, how string) (string, error) {
-	OnReply(ctx, testPledge{p, how == "lapses"})
+func (p effector) Make(ctx context.Context, how string) (string, error) {
+	OnReply(ctx, testEffect{p, how == "lapses"})
 	switch how {
 	case "fails":
 		return "", errors.New("failed")
@@ -49,12 +49,12 @@ type brokenWriter struct{ *httptest.ResponseRecorder }
 
 func (brokenWriter) FlushError() error { return errors.New("broken pipe") }
 
-func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
-	if clocktest.Run(t, TestAPledgeHoldsOnlyIfItsResultIsWritten) {
+func TestAnEffectHoldsOnlyIfItsResultIsWritten(t *testing.T) {
+	if clocktest.Run(t, TestAnEffectHoldsOnlyIfItsResultIsWritten) {
 		return
 	}
-	s, p := newServer(t, cluster.Limits{ReplyBytes: 1 << 16}, nil), pledger{make(chan bool, 1)}
-	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+	s, p := newServer(t, cluster.Limits{ReplyBytes: 1 << 16}, nil), effector{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("effect", p); err != nil {
 		t.Fatal(err)
 	}
 	conn := dial(t, s)
@@ -64,7 +64,7 @@ func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
 	}
 	for way, ask := range ways {
 		for _, how := range []string{"succeeds", "fails", "lapses", "is too large"} {
-			call := request(1, "pledge_make", `"`+how+`"`)
+			call := request(1, "effect_make", `"`+how+`"`)
 			for path, body := range map[string]string{"result": call, "1.result": "[" + request(1, "test_echo", `"a"`) + "," + call + "]"} {
 				reply := ask(body)
 				if got, written := reply.Get(path).Exists(), <-p.settled; got != written || written != (how == "succeeds") {
@@ -74,19 +74,19 @@ func TestAPledgeHoldsOnlyIfItsResultIsWritten(t *testing.T) {
 		}
 	}
 
-	post(s, "/", `{"jsonrpc":"2.0","method":"pledge_make","params":[""]}`)
+	post(s, "/", `{"jsonrpc":"2.0","method":"effect_make","params":[""]}`)
 	if <-p.settled {
 		t.Error("a notification counts as answered")
 	}
-	s.ServeHTTP(brokenWriter{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(request(1, "pledge_make", `""`))))
+	s.ServeHTTP(brokenWriter{httptest.NewRecorder()}, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(request(1, "effect_make", `""`))))
 	if <-p.settled {
 		t.Error("a write that failed counts as made")
 	}
 }
 
-// A fickle pledge holds when its reply is begun, and not when that is to be finished.
+// A fickle effect holds when its reply is begun, and not when that is to be finished.
 type fickle struct {
-	pledger
+	effector
 	checks *atomic.Int32
 }
 
@@ -101,21 +101,21 @@ func (p fickle) Check() error {
 	return nil
 }
 
-func (p pledger) Waver(ctx context.Context, bytes int) string {
+func (p effector) Waver(ctx context.Context, bytes int) string {
 	OnReply(ctx, fickle{p, new(atomic.Int32)})
 	return strings.Repeat("x", bytes)
 }
 
-func TestAReplyIsNotFinishedOnceItsPledgeHasLapsed(t *testing.T) {
-	if clocktest.Run(t, TestAReplyIsNotFinishedOnceItsPledgeHasLapsed) {
+func TestAReplyIsNotFinishedOnceItsEffectHasLapsed(t *testing.T) {
+	if clocktest.Run(t, TestAReplyIsNotFinishedOnceItsEffectHasLapsed) {
 		return
 	}
-	s, p := newServer(t, cluster.Limits{}, nil), pledger{make(chan bool, 1)}
-	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+	s, p := newServer(t, cluster.Limits{}, nil), effector{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("effect", p); err != nil {
 		t.Fatal(err)
 	}
 	for _, bytes := range []string{"0", "200", "100000"} { // a frame's header has three sizes
-		call := request(1, "pledge_waver", bytes)
+		call := request(1, "effect_waver", bytes)
 		if _, reply := post(s, "/", call); <-p.settled || gjson.Valid(reply) {
 			t.Errorf("over HTTP, a reply of %s bytes was finished", bytes)
 		}
@@ -129,22 +129,22 @@ func TestAReplyIsNotFinishedOnceItsPledgeHasLapsed(t *testing.T) {
 	}
 }
 
-// An unfinishable pledge passes any number of checks.
-type unfinishable struct{ testPledge }
+// An unfinishable effect passes any number of checks.
+type unfinishable struct{ testEffect }
 
 func (unfinishable) Finish() error { return errors.New("lapsed") }
 
-func (p pledger) Balk(ctx context.Context) bool {
-	OnReply(ctx, unfinishable{testPledge{pledger: p}})
+func (p effector) Balk(ctx context.Context) bool {
+	OnReply(ctx, unfinishable{testEffect{effector: p}})
 	return true
 }
 
 func TestNoCheckStandsInForFinish(t *testing.T) {
-	s, p := newServer(t, cluster.Limits{}, nil), pledger{make(chan bool, 1)}
-	if err := s.api.Reads.RegisterName("pledge", p); err != nil {
+	s, p := newServer(t, cluster.Limits{}, nil), effector{make(chan bool, 1)}
+	if err := s.api.Reads.RegisterName("effect", p); err != nil {
 		t.Fatal(err)
 	}
-	if _, reply := post(s, "/", request(1, "pledge_balk", "")); <-p.settled || gjson.Valid(reply) {
+	if _, reply := post(s, "/", request(1, "effect_balk", "")); <-p.settled || gjson.Valid(reply) {
 		t.Errorf("the reply %s was finished", reply)
 	}
 }

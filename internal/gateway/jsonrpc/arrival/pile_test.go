@@ -1,36 +1,38 @@
-package jsonrpc
+package arrival
 
 import (
 	"testing"
 	"time"
+
+	"weft.dev/weft/internal/gateway/jsonrpc/tcpinfo"
 )
 
 // A pileBench has one socket, on a fake clock.
 type pileBench struct {
-	pauses pauses
+	pauses Pauses
 	now    time.Time
-	*pile
+	*Pile
 }
 
 func newPileBench() *pileBench {
 	b := &pileBench{now: time.Unix(1e6, 0)}
-	b.pauses.pulse(b.now)
-	b.pile = newPile(&b.pauses, b.now)
+	b.pauses.Pulse(b.now)
+	b.Pile = NewPile(&b.pauses, b.now)
 	return b
 }
 
 func (b *pileBench) run(ms int) {
-	for end := b.now.Add(time.Duration(ms) * time.Millisecond); b.now.Before(end); b.pauses.pulse(b.now) {
-		b.now = b.now.Add(min(pulseEvery, end.Sub(b.now)))
+	for end := b.now.Add(time.Duration(ms) * time.Millisecond); b.now.Before(end); b.pauses.Pulse(b.now) {
+		b.now = b.now.Add(min(PulseEvery, end.Sub(b.now)))
 	}
 }
 
 func (b *pileBench) freeze(ms int) {
 	b.now = b.now.Add(time.Duration(ms) * time.Millisecond)
-	b.pauses.pulse(b.now)
+	b.pauses.Pulse(b.now)
 }
 
-func (b *pileBench) age() int { return int(b.now.Sub(b.since).Milliseconds()) }
+func (b *pileBench) age() int { return int(b.now.Sub(b.Since).Milliseconds()) }
 
 func TestASocketsRequestsAreAsOldAsAPauseUntilItsPileIsRead(t *testing.T) {
 	// The gateway is frozen, between reads or in one. Or it runs, and its reader waits in one read, or reads every 250 ms:
@@ -66,20 +68,20 @@ func TestASocketsRequestsAreAsOldAsAPauseUntilItsPileIsRead(t *testing.T) {
 		for _, s := range c.steps {
 			switch from := b.now; s.what {
 			case "opened":
-				b.pile = newPile(&b.pauses, b.now)
+				b.Pile = NewPile(&b.pauses, b.now)
 			case "frozen":
 				b.freeze(s.ms)
 			case "frozen in a read":
 				b.freeze(s.ms)
 				b.run(2000)
-				b.read(from, b.now, unread{}, 100)
+				b.NoteRead(from, b.now, tcpinfo.Unread{}, 100)
 			case "idle":
 				b.run(s.ms)
-				b.read(from, b.now, unread{}, 100)
+				b.NoteRead(from, b.now, tcpinfo.Unread{}, 100)
 			default:
 				for range s.ms / 250 {
 					b.run(250)
-					b.read(b.now, b.now, map[string]unread{"crowded": {1 << 20, true}, "all": {100, false}, "quarter": {400, false}}[s.what], 100)
+					b.NoteRead(b.now, b.now, map[string]tcpinfo.Unread{"crowded": {Bytes: 1 << 20, Crowded: true}, "all": {Bytes: 100, Crowded: false}, "quarter": {Bytes: 400, Crowded: false}}[s.what], 100)
 				}
 			}
 		}
