@@ -16,7 +16,7 @@ Each such wait has a deadline, `peers.OutcomeOverdue`, of one second.
 At a gateway that time starts again whenever the lead answers an earlier request, so a group that is working through a backlog is left to it. The first request stays open in any case.
 
 ## Tests
-`TestALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
+`TestALeadDoesNotWaitForEverForAnInputOfAHungGroup`, `TestAKeyIsNotHeldUpByAWriterWithAnInputOfAHungGroup`, `TestASenderOfAHungGroupGetsItsReceipt` and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`.
 `TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`, in `internal/host`, and `TestAGroupThatWorksThroughABacklogIsNotOverdue` and `TestWhatTheLeadHasPrunedDoesNotWaitForAHungParticipant`, in `internal/platform/peers`.
 
 `writePastAHungLead` chose its addresses by another order than claims have, so it left the lead to chance, and tried up to twenty times. It now uses the claims' order, is called `writePastAHungGroup`, and runs both with the hung group as the lead and without (see the review of bug 76).

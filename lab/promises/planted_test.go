@@ -95,7 +95,7 @@ var catchers = map[string]catcher{
 	"a range of logs lacks its first position":                 {basics, "TestARangeOfLogsHasBothItsEnds", "the range has the logs of"},
 	"the last nonce may be used again":                         {basics, "TestTheLogRefusesASendersLastNonce", "is not called used"},
 	"a time-out is a refusal":                                  {basics, "TestASendThatTimesOutIsNotRefused", "is not called unknown"},
-	"hosts wait for a silent group":                            {"internal/host", "TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings", "needs an input from another group"},
+	"hosts wait for a silent group":                            {"internal/gateway/submit", "TestALeadDoesNotWaitForEverForAnInputOfAHungGroup", "has no outcome after"},
 	"a contract that is entered again misses its own write":    {basics, "TestAContractThatIsEnteredAgainSeesItsOwnWrites", "the count is"},
 	"a sequencer that forgot votes without hearing the others": {"internal/sequencer/consensus", "TestForgottenRecordIsWaitedFor", "but another"},
 	"a host answers from an old disk":                          {basics, "TestAHostWithAnOldDiskGivesNoOldValue", "gives the old value"},

@@ -14,12 +14,17 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // These are of P5, with a group whose disks hang: it answers pings, and nothing else.
@@ -36,16 +41,49 @@ func callFromGroup(g entry.Group, to common.Address) []byte {
 	}
 }
 
-// This is why TestAKeyIsNotHeldUpByAWriterWhoseGroupAnswersOnlyPings fails now and then on a slow machine.
-//
 // The hung group takes part in a heavy entry, but does not lead it. The lead needs one of that group's inputs, from an entry that it has
-// dropped from memory. It asks the group, and waits for ever, since nobody tells it that the group is hung. So does each later user of the entry's keys.
+// dropped from memory. It asks the group, and nobody tells it that the group is hung.
 //
-// The heavy call must come while the gateway still has its witnesses, which last for 1.6 s, but after the lead has dropped that entry.
+// The gateway is stopped, since it could run the entry itself and settle it, which would end the lead's wait.
 func TestALeadDoesNotWaitForEverForAnInputOfAHungGroup(t *testing.T) {
 	if clocktest.Run(t, TestALeadDoesNotWaitForEverForAnInputOfAHungGroup) {
 		return
 	}
+	behindAHungGroup(t, func(ctx context.Context, t *testing.T, c *nodetest.Cluster, _ *submit.Pipeline, _ common.Address) {
+		c.Stop("gateway-0")
+		lead := c.Dial(certs.Operator).Member("host-0-0").Peer
+		for {
+			outcome, err := protocol.Await.Call(ctx, lead, &protocol.AwaitRequest{Position: heavyEntry})
+			if err == nil && outcome.Verdict == entry.Committed {
+				return
+			} else if !wait.For(ctx, 100*time.Millisecond) {
+				t.Fatalf("the lead has no outcome after 20 s: %v", err)
+			}
+		}
+	})
+}
+
+func TestAKeyIsNotHeldUpByAWriterWithAnInputOfAHungGroup(t *testing.T) {
+	if clocktest.Run(t, TestAKeyIsNotHeldUpByAWriterWithAnInputOfAHungGroup) {
+		return
+	}
+	behindAHungGroup(t, func(ctx context.Context, t *testing.T, _ *nodetest.Cluster, p *submit.Pipeline, counter common.Address) {
+		time.Sleep(300*time.Millisecond - placing)
+		if _, err := p.Send(ctx, callFromGroup(0, counter)); err != nil {
+			t.Errorf("a transaction that needs only group 0 has no receipt after 20 s: %v", err)
+		}
+	})
+}
+
+const (
+	heavyEntry = 3                     // the position of the entry that behindAHungGroup leaves unfinished
+	placing    = 10 * time.Millisecond // it is in the log by then
+)
+
+// behindAHungGroup runs a test once the log has a heavy entry that group 0 leads. It writes that group's counter, and has an input of group 1, which hangs.
+//
+// The heavy call must come while the gateway still has its witnesses, which last for 1.6 s, but after the lead has dropped the input's writer.
+func behindAHungGroup(t *testing.T, test func(context.Context, *testing.T, *nodetest.Cluster, *submit.Pipeline, common.Address)) {
 	for _, after := range []time.Duration{1100 * time.Millisecond, 1250 * time.Millisecond, 1400 * time.Millisecond} {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			t.Parallel()
@@ -73,13 +111,11 @@ func TestALeadDoesNotWaitForEverForAnInputOfAHungGroup(t *testing.T) {
 			c.Start("host-1-0", answerOnlyPings)
 			time.Sleep(after - time.Since(began))
 			p.Receive(ctx, callFromGroup(0, app), 0, func(txpool.Result, error) {})
-			time.Sleep(300 * time.Millisecond)
+			time.Sleep(placing)
 
 			ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 			defer cancel()
-			if _, err := p.Send(ctx, callFromGroup(0, counter)); err != nil {
-				t.Errorf("a transaction that needs only group 0 has no receipt after 20 s: %v", err)
-			}
+			test(ctx, t, c, p, counter)
 		})
 	}
 }
