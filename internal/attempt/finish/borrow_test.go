@@ -36,7 +36,7 @@ func TestADeadNodesBacklogTakesARoundTripForEachPageAndNoHost(t *testing.T) {
 	dead.fallBehind(links, time.Hour)
 	dead.paused = true
 	a := reader.call(0, nil)
-	n.pass(2*entry.BlockInterval + 10*roundTrips)
+	n.pass(100*time.Millisecond + 10*roundTrips)
 	reader.logs(a, links+1)
 	if n.areAllSettled(); reader.Counts.FromHosts > 0 || reader.pages > links/500 {
 		t.Errorf("%+v, in %d pages", reader.Counts, reader.pages)
@@ -121,7 +121,7 @@ func TestAHeavyEntryThatIsBorrowedIsLeftToItsHostsIfTheyHaveItsOutputs(t *testin
 		n.nodes[0].paused, n.runTakes = true, 0
 		reader := n.nodes[1]
 		a := reader.call(0, nil)
-		n.pass(2*entry.BlockInterval + 2*roundTrips)
+		n.pass(100*time.Millisecond + 2*roundTrips)
 		reader.logs(a, 2)
 		if n.areAllSettled(); reader.Counts.ToHosts != (finish.Reasons{Heavy: 1}) || reader.Counts.BorrowedRuns != uint64(runs) {
 			t.Errorf("%+v", reader.Counts)
@@ -135,7 +135,7 @@ func TestHostsAreAskedIfNoRelayHasAWriter(t *testing.T) {
 	n.nodes[0].placeAndPause(0)
 	reader := n.nodes[1]
 	chain := reader.callUnpredicted(2)
-	n.pass(2*entry.BlockInterval + roundTrips)
+	n.pass(100 * time.Millisecond)
 	if reader.logs(chain[1], 3); reader.Counts.ToHosts != (finish.Reasons{NoInput: 1}) {
 		t.Errorf("%+v", reader.Counts)
 	}

@@ -406,7 +406,7 @@ func TestAWriterThatIsNeverSettledIsBorrowed(t *testing.T) {
 	reader := n.nodes[1]
 	n.nodes[0].placeAndPause(0)
 	first, second := reader.call(0, nil), reader.call(1, nil)
-	n.pass(2*entry.BlockInterval + roundTrips) // the leader takes a node for alive until a whole block has passed without it
+	n.pass(100 * time.Millisecond)
 	reader.logs(first, 2)
 	reader.logs(second, 3)
 	if counts := reader.Counts; counts.TimeOuts != 1 || counts.BorrowedRuns != 1 || counts.FromHosts != 0 {

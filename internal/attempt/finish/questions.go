@@ -84,9 +84,10 @@ func (f *Finisher) borrowSource(q *question, why *uint64) {
 
 func (f *Finisher) isOverdue(q *question, output protocol.Output) bool {
 	patience := 2 * f.log.Overdue()
+	isAlive := output.Attended && time.Duration(output.SilentMs)*time.Millisecond < busyHeartbeatEvery+f.log.Overdue()
 	if output.Delayed {
 		patience += hostsTake
-	} else if output.Attended {
+	} else if isAlive {
 		patience += slowFinisher
 	}
 	return f.clock.Now()-q.attempt.placedAt >= patience

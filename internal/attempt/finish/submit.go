@@ -17,6 +17,8 @@ const (
 	requestsInFlight = 24
 	requestEvery     = 500 * time.Microsecond
 	heartbeatEvery   = 100 * time.Millisecond
+	// A finisher with open entries speaks more often, so that those who wait for its settlements see that it lives.
+	busyHeartbeatEvery = 40 * time.Millisecond
 	// A request with fullRequest submissions does not wait for its turn, and mostInFlight may then be under way. A dozen stages each take
 	// a whole request before they pass it on. So large requests make the round trip longer, which would make the next ones larger still.
 	fullRequest, mostInFlight = 64, 4 * requestsInFlight
@@ -91,8 +93,8 @@ func (f *Finisher) flushLog() time.Duration {
 			break
 		}
 		due := f.sentAt + heartbeatEvery
-		if f.open > 0 { // in every block, so that those who wait for its settlements see that it lives
-			due = f.sentAt + entry.BlockInterval/2
+		if f.open > 0 {
+			due = f.sentAt + busyHeartbeatEvery
 		}
 		switch {
 		case f.outbox.Len() > 0 || !f.log.Heard && f.inFlight.Len() == 0:

@@ -11802,8 +11802,8 @@ func (z OutcomesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Verdict.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Verdict")
@@ -11813,6 +11813,7 @@ func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Pending)
 	o = msgp.AppendBool(o, z.Delayed)
 	o = msgp.AppendBool(o, z.Attended)
+	o = msgp.AppendInt64(o, z.SilentMs)
 	o = msgp.AppendUint64(o, uint64(z.Instead))
 	return
 }
@@ -11825,8 +11826,8 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Verdict.UnmarshalMsg(bts)
@@ -11854,6 +11855,11 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Attended")
 		return
 	}
+	z.SilentMs, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SilentMs")
+		return
+	}
 	{
 		var zb0002 uint64
 		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11869,7 +11875,7 @@ func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Output) Msgsize() (s int) {
-	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Verdict.Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -324,8 +324,10 @@ type Output struct {
 	Value    common.Hash
 	Pending  bool // the entry is not settled yet, so it is worth asking again
 	Delayed  bool // it is pending, and its finisher has asked hosts for its outcome
-	Attended bool // it is pending, and the node that is to settle it has just been heard from
-	// Instead, unless it is 0, is an earlier entry with the same output, since the entry that was asked for is void. Pending, Delayed and Attended are then of the earlier entry.
+	Attended bool // it is pending, and the leader knows the node that is to settle it
+	// SilentMs is how long the log has gone on without a request of that node.
+	SilentMs int64
+	// Instead, unless it is 0, is an earlier entry with the same output, since the entry that was asked for is void. The fields from Pending on are then of the earlier entry.
 	Instead entry.Position
 }
 

@@ -36,7 +36,7 @@ type Feed struct {
 	grown chan struct{}
 
 	finishers map[string]*finisher // by name
-	block     uint64               // of the last request of any
+	heardMs   int64                // the leader's clock at the last request of any
 }
 
 // A page is a batch, with the hints that came in its requests.

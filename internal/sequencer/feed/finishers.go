@@ -4,7 +4,7 @@ import "weft.dev/weft/internal/model/protocol"
 
 // A finisher is a node that gets entries placed, and then settles them.
 type finisher struct {
-	heardIn uint64 // the block of its last request
+	heardMs int64 // the leader's clock at its last request
 }
 
 // noteFinisher takes the reply to a request of the newest batch. The request's node is alive, and is to settle the entries that it got placed.
@@ -19,7 +19,7 @@ func (f *Feed) noteFinisher(name string, reply *protocol.SubmitReply) {
 		}
 		f.finishers[name] = node
 	}
-	node.heardIn, f.block = reply.Head.Block, reply.Head.Block
+	node.heardMs, f.heardMs = reply.WallMs, reply.WallMs
 	for i := range reply.Admissions {
 		if a := &reply.Admissions[i]; a.Status == protocol.Placed {
 			if _, r := f.find(a.Place.Position); r != nil {
@@ -29,9 +29,13 @@ func (f *Feed) noteFinisher(name string, reply *protocol.SubmitReply) {
 	}
 }
 
-// isAlive reports whether a finisher, which may be nil, has been heard in the open block or the one before.
-func (f *Feed) isAlive(node *finisher) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return node != nil && node.heardIn+1 >= f.block
+// pending returns the output of an entry that is not settled yet. Silence is counted up to the last request of any node, so it does not grow while the log stalls.
+func (f *Feed) pending(r *result) protocol.Output {
+	output := protocol.Output{Pending: true, Delayed: r.delayed}
+	if r.finisher != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		output.Attended, output.SilentMs = true, f.heardMs-r.finisher.heardMs
+	}
+	return output
 }

@@ -40,7 +40,7 @@ func (f *Feed) output(source *protocol.Source, s *scratch) protocol.Output {
 	case packed == nil:
 		return protocol.Output{}
 	case r.verdict == 0:
-		return protocol.Output{Pending: true, Delayed: r.delayed, Attended: f.isAlive(r.finisher)}
+		return f.pending(&r)
 	case source.Key.Kind == entry.Logs:
 		return protocol.Output{Verdict: r.verdict}
 	}
