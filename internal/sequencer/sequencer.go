@@ -199,7 +199,7 @@ func (s *sequencer) loop() error {
 			(<-s.events)()
 		}
 		s.flush()
-		if s.lead != nil && s.lead.open {
+		if s.lead != nil && s.lead.open && !s.raft.IsResigning() {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm(time.Now())
 			s.flush()

@@ -135,6 +135,8 @@ type Node struct {
 	continuity continuity
 	pledging   pledging
 	slowLinks  slowLinks
+
+	resigningUntil int // a tick
 }
 
 // New starts a node from what its disk holds. A stored snapshot is the first Record.

@@ -327,3 +327,33 @@ func TestWakingFollowerIsNotFlooded(t *testing.T) {
 		t.Errorf("it got %d messages", sent)
 	}
 }
+
+func TestAnHeirWinsUnderLoad(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, 3+int(seed%4))
+		leader, _ := w.roles()
+		w.run(quorumTicks)
+		term := leader.Status().Term
+		w.work()
+		leader.Resign()
+		w.run(resignTicks)
+		if heir, _ := w.roles(); heir == leader || heir.Status().Term != term+1 {
+			t.Errorf("seed %d: node %d resigned in term %d, and %d leads term %d", seed, leader.id, term, heir.id, heir.Status().Term)
+		}
+	}
+}
+
+func TestHandOversThatAreLostDoNotStopTheLog(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	leader, _ := w.roles()
+	w.run(quorumTicks)
+	before := leader.applied.Index
+	for range 10 * resignTicks {
+		leader.Resign()
+		leader.out.Messages = slices.DeleteFunc(leader.out.Messages, func(m Message) bool { return m.Raft.GetType() == pb.MsgTimeoutNow })
+		w.run(1)
+	}
+	if saved := leader.applied.Index - before; !leader.Leading() || saved < 4*resignTicks {
+		t.Errorf("%d records were saved in %d ticks", saved, 10*resignTicks)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// A follower stands after this much silence, and up to jitterTicks more.
 	silenceTicks = 30
 	jitterTicks  = 12
+	// resignTicks is how long an heir has to win before the leader makes records again.
+	resignTicks = 15
 	// A leader resigns if a quorum is silent for this long.
 	quorumTicks = 60
 )
@@ -102,6 +104,12 @@ func (n *Node) ResignFor(fit func(Follower) bool) bool {
 	if heir.ID != 0 {
 		n.collect() // the heir must get the last records first
 		n.send(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &n.ID, To: &heir.ID, Term: n.raft.BasicStatus().Term})
+		if n.ticks >= n.resigningUntil+resignTicks { // or repeated hand-overs to an heir that never stands would stop the log
+			n.resigningUntil = n.ticks + resignTicks
+		}
 	}
 	return heir.ID != 0
 }
+
+// IsResigning reports whether the caller should hold its proposals back. A follower that had one more record than the heir would not vote for it.
+func (n *Node) IsResigning() bool { return n.ticks < n.resigningUntil }

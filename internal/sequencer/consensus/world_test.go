@@ -215,7 +215,9 @@ func (w *world) serve(m *machine) {
 func (w *world) work() {
 	for _, m := range w.machines {
 		if m.Node != nil && m.Leading() {
-			m.Propose(fmt.Append(nil, w.rand.Uint64()))
+			if data := fmt.Append(nil, w.rand.Uint64()); !m.IsResigning() {
+				m.Propose(data)
+			}
 			m.Read(uint64(len(w.reads)))
 			w.reads = append(w.reads, w.end)
 		}
