@@ -166,5 +166,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The faster design](the-faster-design.md), and [merging the laboratory and the manual](merging-the-laboratory.md).
 - [The faster design](the-faster-design.md), which is kept as patches.
 - [Its merge](the-merge.md): what was decided and found.
+- [The merge's tests, read a second time](the-merges-tests.md): three that were weaker, and the old reproducers.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

@@ -9,7 +9,7 @@ The hosts were slow too, and grew slower as gateways adopted the lane's backlog.
 
 - **Hosts are now a hedge.** The leader is still asked, and the first answer counts. At most 16 such requests are open.
 - **A node that is alive gets 500 ms more.** The leader says whether the writer's node has been heard in this block or the last, and a finisher with open entries speaks every 50 ms. If that node has said that it waits for hosts itself, it gets only the 100 ms that it had.
-  The price: a dead gateway is taken for dead after 100 to 200 ms, where it was 45 to 60.
+  The price: a dead gateway was taken for dead after 100 to 200 ms, where it had been 45 to 60. It is [now 55 to 95](the-merges-tests.md#three-were-weaker).
 - **A chain that hosts have on disk is asked for 64 links at a time.** An outcome from a disk has no outputs, so the next link needs its hosts too, and that took a round trip for each. We found this by reading.
 
 The leader forgets an entry after 2.5 s. A settlement that comes later than that still does not help.

@@ -29,4 +29,4 @@ Git put the faster design's lines of the changelog into the *second* release's s
 ## A planted bug that its test missed
 
 With "hosts wait for a silent group" planted, `TestALeadDoesNotWaitForEverForAnInputOfAHungGroup` passed on the merged code. We guessed that the gateway now finishes the second transaction without the host, and added a read from that host.
-The test still passed, so the guess was wrong or not all of it: its host no longer waits for the hung group at all. Why was not traced. The planted bug's catcher is now a test of the host, which it does fail.
+The test still passed, so the guess was wrong or not all of it: its host no longer waits for the hung group at all. [The cause was found later](the-merges-tests.md#three-were-weaker), and the test catches the bug again.

@@ -67,7 +67,7 @@ The scenario `lost-zone`, with the seed 4601 on three crowded cores, showed two 
 
 | Seen | Mend |
 |---|---|
-| One turn of the leader's loop took 438 ms, and sent 3.5 MB to the two returning followers. In another run the leader fell silent at that moment, and was deposed. Raft's library sends a whole window at once, of up to 16 MB | `consensus/catchup.go` lets a follower gain 50 MB a second on the log, unless the quorum needs it |
+| One turn of the leader's loop took 438 ms, and sent 3.5 MB to the two returning followers. In another run the leader fell silent at that moment, and was deposed. Raft's library sends a whole window at once, of up to 16 MB | `consensus/catchup.go` lets a follower gain 50 MB a second on the log, unless the quorum needs it ([left out of the merge](the-merges-tests.md#what-stays-out)) |
 | The leader waited for 75 ms, and its followers for 51, 68, **12**, 56 and 58. It handed over to the lucky one | Most of the followers that work must be far quicker |
 
 Our first guess was that followers seem quick because only a node that is held up probes its cores. So followers probed while their leader's probes were slow, and were judged by their worst of three.

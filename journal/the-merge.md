@@ -12,7 +12,7 @@ No conflict is left, and whole networks run. The stored networks of all three re
 Left to do:
 
 1. A full run of CI. The race detector has seen only a few tests, and most slow tests of `lab/promises` have not run. New slow tests have no lines in `scripts/slow/costs.txt`.
-2. A second reader for every changed test that is listed below, and for the 2% of refusals that `TestAnOverloadedLaneGetsLittleThatCouldDoWithoutIt` allows.
+2. Done: [a second reading of the changed tests](the-merges-tests.md).
 3. Three alternating runs against `48af630c`. No rate has been measured since the merge. If it falls short, look first at the relay's sums, the second encoding of shared outcomes, and `checkInputs`.
 4. Somebody who wrote none of it tries to break it on real processes.
 5. The wrong answers of the new features: imports, `trace_` and `ots_`, and the console.
@@ -46,7 +46,7 @@ Known weak spots: in `awaitOlderNodes` every node asks all the others, which is 
 - The checkpoints' pledges are **vows** (`protocol.Vow`, `Vows`, `history/checkpoint/vow.go`). `jsonrpc/pledge.go` is a third thing.
 - `protocol/raft.go` and all of `sequencer/consensus` are main's.
 - Deleted from the model, so that their users fail to compile: `OutcomesRequest.OnlyChecked` and `.Limit`, `StockReply.Checked`, `CompareBatchReply.SameSide`, `RaftRequest.For`, `Survey.Fence`, `relay.Rigor`, `rpc.CallerKnows`, `finish.Config.Untimed`.
-- Left out, and kept as patches: the fence, carriers, the short tail, and its own fix of bug 266. Two small parts of its consensus went with them, and could come back alone: `catchup.go` (paces a follower that catches up) and `IsResigning` (no proposals during a hand-over).
+- Left out, and kept as patches: the fence, carriers, the short tail, and its own fix of bug 266. One small part of its consensus went with them, and could come back alone: `catchup.go`, which paces a follower that catches up.
 - `ReplayRequest.Reached` is deleted too: main's `CallerProof` does its work.
 - **The one stop:** a node on a folder below format 4 first waits until no node of an older release answers (`awaitOlderNodes`, `platform/node/takeover.go`). Only then does it mark or convert anything.
 - EIP-7702 has no step: every record that this binary proposes has rules 4.
@@ -112,7 +112,6 @@ The quick and slow tests of `gateway/*`, `lab/cases/{pool,reads,clients}` and `e
 - `TestTheDemoInABrowser` waits for "healthy", which the meter's "is slow" spoils on starved cores.
 - A request that lies in `submit`'s intake through a pause is not asked about at other gateways (29). Main has the same hole.
 - The bounds of `unanswered`, `signers` and `unheardGaps` are each shard's, so their memory grows with the shards.
-- `TestAnOverloadedLaneGetsLittleThatCouldDoWithoutIt` still allows 2% of refusals in its case with a full backlog, and none otherwise. It has had no second reader.
 
 ## The lane, attempts, the EVM and the simulation
 
@@ -211,7 +210,6 @@ Existing tests that were changed:
 - `lab/cases/log` has main's forms of four files. The test of majorities also has the faster design's cases of four, five and six.
 - `TestAGapMayWaitForAMinuteOnlyAtAGatewayUnderLoad` went with its lenient rule. The scenario `zone-reboots` went with the fence. `cold-start`, `lost-zone` and `sick` have three sequencers, not six.
 - On the fake clock now: `jsonrpc/stream_test.go` and `rpc/machine_test.go`.
-- The catcher of the planted bug "hosts wait for a silent group" is now `TestAChainOfInputsWaitsOnceForAGroupThatAnswersOnlyPings`. `TestALeadDoesNotWaitForEverForAnInputOfAHungGroup` passes with that bug, so it no longer reaches the wait that it is named for. That is not traced. `TestPlantedWait` still catches the bug.
 
 ## Main's last fixes on the new paths
 
