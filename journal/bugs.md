@@ -541,6 +541,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
 | [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
 | [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
+| [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 
 ## Earlier bugs
 

@@ -15,9 +15,9 @@ import (
 // addressIndexPostings are those of a few full segments.
 const addressIndexPostings = 1 << 18
 
-func (h *historian) serveActivity(large *semaphore.Weighted, sealSoon func(block uint64)) {
+func (h *historian) serveActivity(large *semaphore.Weighted, receipts *receipts, sealSoon func(block uint64)) {
 	handle(h, protocol.FindActivity, inTurn(large, func(ctx context.Context, request *protocol.FindActivityRequest) (*protocol.FindActivityReply, error) {
-		page, err := h.catalog.Linked().Activity(ctx, request)
+		page, err := h.catalog.Linked().Activity(ctx, request, receipts.of)
 		if rpc.CodeOf(err) == rpc.NotReady && request.Last > h.catalog.End().Last {
 			sealSoon(request.LastBlock)
 		}

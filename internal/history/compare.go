@@ -17,7 +17,7 @@ func compare(r *segment.Record, given *entry.Settlement) error {
 	if given == nil {
 		return nil
 	}
-	if own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce); !agree(&own, given) {
+	if own := settlementOf(r); !agree(&own, given) {
 		return fmt.Errorf("the receipt at position %d, in block %d, differs from the one given: this node computes %s, but the settlement has %s",
 			given.Position, r.Entry.Block, describe(&own), describe(given))
 	}
@@ -30,11 +30,16 @@ var ErrOtherReceipt = errors.New("a receipt in history differs")
 // CheckRecord fails unless another run of a record's entry has given the same receipt.
 // For a record that a recovery has sealed without its settlement, that is the only check.
 func CheckRecord(r *segment.Record, rerun *entry.Outcome) error {
-	sealed, own := r.Receipt().Settlement(r.Entry.Sender, r.Entry.Nonce), rerun.Settlement(r.Entry.Sender, r.Entry.Nonce)
+	sealed, own := settlementOf(r), rerun.Settlement(r.Entry.Sender, r.Entry.Nonce)
 	if !agree(&own, &sealed) {
 		return fmt.Errorf("%w: that at position %d, in block %d, has %s, but this machine computes %s", ErrOtherReceipt, r.Entry.Position, r.Entry.Block, describe(&sealed), describe(&own))
 	}
 	return nil
+}
+
+// settlementOf returns as much of one as agree and describe read.
+func settlementOf(r *segment.Record) entry.Settlement {
+	return entry.Settlement{Verdict: r.Verdict, GasUsed: r.GasUsed, Receipt: r.ReceiptChecksum()}
 }
 
 func describe(s *entry.Settlement) string {

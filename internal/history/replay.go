@@ -68,7 +68,7 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*repla
 	present, encoders := &results{b.First, make([]result, len(jobs))}, r.nextEncoders()
 	records, encoded, contradictions := make([]*segment.Record, len(jobs)), make([]segment.Encoded, len(jobs)), make([]error, len(jobs))
 	keep := func(core int, j *job) {
-		o, record := j.outcome, segment.RecordOf(j.Work, j.outcome)
+		o, record := j.outcome, j.record
 		present.outcomes[j.index] = result{o.Verdict, o.Changes, o.Code}
 		records[j.index], encoded[j.index], contradictions[j.index] = record, encoders[core].Encode(record), compare(record, b.notes[j.index])
 	}
@@ -151,7 +151,12 @@ func (r *replayer) fromOutcomes(ctx context.Context, e *entry.Entry, note *entry
 		}
 	}
 	outcome, err := r.runner(0).Run(ctx, w)
-	return &job{Work: w, outcome: outcome}, err
+	if err != nil {
+		return nil, err
+	}
+	j := &job{Work: w}
+	j.end(outcome)
+	return j, nil
 }
 
 // outcome returns that of an earlier position. One from before the window, as after a restart, is run again from its record.
@@ -182,6 +187,7 @@ func (r *replayer) recent(p entry.Position) (*entry.Outcome, bool) {
 	return nil, false
 }
 
+// runSealed returns only what later entries may need, since checkInputs keeps that of each of a block's writers.
 func (r *replayer) runSealed(ctx context.Context, p entry.Position) (*entry.Outcome, error) {
 	record, err := r.catalog.Record(ctx, p)
 	if code := rpc.CodeOf(err); code == rpc.Pruned || code == rpc.NotReady {
@@ -189,5 +195,9 @@ func (r *replayer) runSealed(ctx context.Context, p entry.Position) (*entry.Outc
 	} else if err != nil {
 		return nil, err
 	}
-	return r.runner(0).Run(ctx, record.Work())
+	o, err := r.runner(0).Run(ctx, record.Work())
+	if err != nil {
+		return nil, err
+	}
+	return &entry.Outcome{Verdict: o.Verdict, Changes: o.Changes, Code: o.Code}, nil
 }

@@ -37,7 +37,7 @@ var (
 )
 
 func (h *historian) serve() {
-	large := semaphore.NewWeighted(largeAtOnce)
+	large, receipts := semaphore.NewWeighted(largeAtOnce), newReceipts(h.env.Cluster.ChainID, h.library)
 	handle(h, protocol.Sealed, func(context.Context, *protocol.None) (*protocol.SealedReply, error) {
 		return h.claim(), nil
 	})
@@ -65,7 +65,7 @@ func (h *historian) serve() {
 			return nil, err
 		}
 		h.metrics.receipts.Inc()
-		return r.Receipt(), nil
+		return receipts.of(ctx, r)
 	})
 	handle(h, protocol.Inputs, func(ctx context.Context, request *protocol.AwaitRequest) (*protocol.InputsReply, error) {
 		r, err := h.record(ctx, request.Position)
@@ -110,7 +110,7 @@ func (h *historian) serve() {
 	})
 	sealSoon := h.sealer()
 	h.serveProofs(sealSoon)
-	h.serveActivity(large, sealSoon)
+	h.serveActivity(large, receipts, sealSoon)
 	h.catalog.ServeCopies(h.env.Server)
 	h.env.OnHealth(func(health *protocol.HealthReply) {
 		claim := h.claim() // not the store's end: the removal of another node goes by this

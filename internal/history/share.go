@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -35,7 +36,14 @@ type job struct {
 	*entry.Work
 	index   int // in its block
 	gas     uint64
-	outcome *entry.Outcome
+	outcome *entry.Outcome // without its Output
+	record  *segment.Record
+}
+
+// end keeps no more of a revert's reason than the record does, since a block's jobs are all in memory together.
+func (j *job) end(o *entry.Outcome) {
+	j.outcome, j.record = o, segment.RecordOf(j.Work, o)
+	o.Output = nil
 }
 
 // A pool runs independent entries on this machine's cores and, when the writer is far behind,
@@ -124,13 +132,15 @@ func (p *pool) runHere(ctx context.Context, shares chan []*job, cores int, ended
 	group, ctx := errgroup.WithContext(ctx)
 	for core := range min(cores, len(shares)) {
 		runner := p.runner(core)
-		group.Go(func() (err error) {
+		group.Go(func() error {
 			for share := range shares {
 				for _, j := range share {
 					if j.outcome == nil {
-						if j.outcome, err = runner.Run(ctx, j.Work); err != nil {
+						outcome, err := runner.Run(ctx, j.Work)
+						if err != nil {
 							return err
 						}
+						j.end(outcome)
 					}
 					ended(core, j)
 				}
@@ -163,7 +173,7 @@ func (p *pool) delegate(ctx context.Context, m *peers.Member, share []*job, more
 			return
 		}
 		for i, outcome := range reply.Outcomes {
-			share[i].outcome = outcome
+			share[i].end(outcome)
 		}
 		p.metrics.delegated.Add(float64(len(reply.Outcomes)))
 	}

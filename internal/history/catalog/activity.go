@@ -16,12 +16,15 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+// A ReceiptFunc returns a record's Receipt, with its reason if the record has left that out.
+type ReceiptFunc func(context.Context, *segment.Record) (*entry.Outcome, error)
+
 // Activity answers protocol.FindActivity. Once it has searched one position it does not fail: the page ends before whatever can't be read.
-func (c *Catalog) Activity(ctx context.Context, request *protocol.FindActivityRequest) (*protocol.FindActivityReply, error) {
+func (c *Catalog) Activity(ctx context.Context, request *protocol.FindActivityRequest, receiptOf ReceiptFunc) (*protocol.FindActivityReply, error) {
 	if n := len(request.Addresses); n == 0 || n > protocol.MostActivityAddresses || request.Limit < 1 || request.IsDone() {
 		return nil, rpc.Errorf(rpc.Invalid, "a search needs a range, a limit, and from 1 to %d addresses", protocol.MostActivityAddresses)
 	}
-	p := &activityPage{rest: *request, began: time.Now()}
+	p := &activityPage{rest: *request, receiptOf: receiptOf, began: time.Now()}
 	p.rest.First = max(p.rest.First, 1)
 	for _, address := range request.Addresses {
 		p.terms = append(p.terms, segment.TermsOf(request.Relation, address)...)
@@ -43,6 +46,8 @@ type activityPage struct {
 	terms []segment.Term
 	began time.Time
 	bytes int
+
+	receiptOf ReceiptFunc
 }
 
 func (p *activityPage) isFull() bool {
@@ -54,13 +59,18 @@ func (p *activityPage) pass(position entry.Position) {
 	p.rest.Pass(position)
 }
 
-func (p *activityPage) add(r *segment.Record) {
+func (p *activityPage) add(ctx context.Context, r *segment.Record) error {
 	if slices.ContainsFunc(p.rest.Addresses, func(a common.Address) bool { return r.Has(p.rest.Relation, a) }) {
-		s, receipt := protocol.Summarize(r.Entry, true), r.Receipt()
+		receipt, err := p.receiptOf(ctx, r)
+		if err != nil {
+			return err
+		}
+		s := protocol.Summarize(r.Entry, true)
 		s.Verdict, s.GasUsed = r.Verdict, r.GasUsed
 		p.Transactions, p.Receipts, p.bytes = append(p.Transactions, s), append(p.Receipts, receipt), p.bytes+s.Msgsize()+receipt.Msgsize()
 	}
 	p.pass(r.Entry.Position)
+	return nil
 }
 
 // extend moves the page on by at least one position, within the index that has the next.
@@ -103,19 +113,19 @@ func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) erro
 	if len(positions) > wanted {
 		positions, through = positions[:wanted], positions[wanted-1]
 	}
-	var disputed error
+	var failure error
 	more := true
 	err = c.Each(ctx, positions, func(r *segment.Record) bool {
-		if disputed = c.Undisputed(r.Entry.Position, r.Entry.Position); disputed == nil {
-			p.add(r)
+		if failure = c.Undisputed(r.Entry.Position, r.Entry.Position); failure == nil {
+			failure = p.add(ctx, r)
 		}
-		more = disputed == nil && !p.isFull()
+		more = failure == nil && !p.isFull()
 		return more
 	})
 	if more && err == nil {
 		p.pass(entry.Position(through))
 	}
-	return cmp.Or(err, disputed)
+	return cmp.Or(err, failure)
 }
 
 // covering returns the first of some chained objects that has a position.

@@ -25,7 +25,7 @@ import (
 // activity follows a search to its end, or to its first error.
 func activity(ctx context.Context, c *catalog.Catalog, search protocol.FindActivityRequest) (positions []entry.Position, _ error) {
 	for !search.IsDone() {
-		page, err := c.Linked().Activity(ctx, &search)
+		page, err := c.Linked().Activity(ctx, &search, asSealed)
 		if err != nil {
 			return positions, err
 		}
@@ -163,3 +163,5 @@ func findByAddress(t *testing.T, stored *sample.Network) {
 	}
 	indexAndCheck(reader)
 }
+
+func asSealed(_ context.Context, r *segment.Record) (*entry.Outcome, error) { return r.Receipt(), nil }

@@ -84,7 +84,7 @@ func BenchmarkLookups(b *testing.B) {
 		"an-unknown-address":   func() common.Address { return account(l.senders + rand.N(l.senders)) },
 	} {
 		measure("a-page-of-"+name, func() (int, error) {
-			page, err := c.Activity(b.Context(), &protocol.FindActivityRequest{Addresses: []common.Address{address()}, Last: end.Last, NewestFirst: true, Limit: 25})
+			page, err := c.Activity(b.Context(), &protocol.FindActivityRequest{Addresses: []common.Address{address()}, Last: end.Last, NewestFirst: true, Limit: 25}, asSealed)
 			must(b, err)
 			return len(page.Transactions), nil
 		})

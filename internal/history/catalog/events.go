@@ -97,11 +97,11 @@ func (c *Catalog) Share(ctx context.Context, g entry.Group, after entry.Position
 		return nil, 0, err
 	}
 	records = append(records, first)
-	size, began := first.Msgsize(), time.Now()
+	size, began := first.Bytes(), time.Now()
 	reading, cancel := context.WithTimeout(ctx, shareTime/2) // the rest of the time is for decoding what has been read
 	defer cancel()
 	_ = c.Each(reading, positions[1:], func(r *segment.Record) bool { // the next page begins with the record that has failed
-		records, size = append(records, r), size+r.Msgsize()
+		records, size = append(records, r), size+r.Bytes()
 		return size <= limits.ListBytes && time.Since(began) < shareTime
 	})
 	if len(records) < len(positions) {

@@ -21,11 +21,14 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/packing"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple Block Record codes page footer
-//msgp:ignore Ref Term Posting
+//msgp:tuple Block codes page footer
+//msgp:vartuple recordFields
+//msgp:ignore Record Ref Term Posting
 //msgp:replace common.Hash with:[32]byte
 //msgp:replace entry.Position with:uint64
 //msgp:replace entry.Verdict with:uint8
@@ -58,7 +61,30 @@ type Record struct {
 	Logs    []entry.Log
 	Output  []byte
 	Growth  entry.Growth // without its Created. It is what a recovery charges the entry's Payer for
+	// ReasonBytes is not 0 if Output is left out, and is then its length. Another run gives it back, with ReasonSum as its ReceiptChecksum.
+	// No rule bounds the reasons of a block's reverts, so with them nothing would bound a segment. See keepsReason.
+	ReasonBytes uint32
+	ReasonSum   uint64
 }
+
+// recordFields are those of a Record, with their generated encoding.
+type recordFields Record
+
+var recordTuple = packing.GrownTuple{Released: 7, Added: 2, Empty: "\x00\x00"}
+
+// MarshalMsg implements msgp.Marshaler.
+func (r *Record) MarshalMsg(b []byte) ([]byte, error) {
+	return recordTuple.Append(b, (*recordFields)(r), r.ReasonBytes != 0)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (r *Record) UnmarshalMsg(b []byte) ([]byte, error) {
+	r.ReasonBytes, r.ReasonSum = 0, 0
+	return recordTuple.Read(b, (*recordFields)(r))
+}
+
+// Bytes bounds the record's size with its reason, and so what a run of it returns.
+func (r *Record) Bytes() int { return (*recordFields)(r).Msgsize() + int(r.ReasonBytes) }
 
 type codes struct{ Code [][]byte }
 
@@ -82,9 +108,20 @@ type footer struct {
 	Teams []entry.TeamSettings
 }
 
+// gasPerReasonByte bounds the run that gives a reason back, by the size that its reader is charged for.
+const gasPerReasonByte = 1024
+
+// keepsReason is true of at most 16 KiB.
+func keepsReason(o *entry.Outcome) bool {
+	return len(o.Output) <= max(limits.ShortReasonBytes, int(o.GasUsed/gasPerReasonByte))
+}
+
 // RecordOf returns the record of a run.
 func RecordOf(w *entry.Work, o *entry.Outcome) *Record {
 	r := &Record{Entry: w.Entry, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output}
+	if !keepsReason(o) {
+		r.Output, r.ReasonBytes, r.ReasonSum = nil, uint32(len(o.Output)), o.ReceiptChecksum()
+	}
 	r.Growth = entry.Growth{Permanent: o.Growth.Permanent, Clearable: o.Growth.Clearable}
 	for i := range w.Entry.Claims {
 		if w.Entry.Claims[i].Writer != 0 {
@@ -107,9 +144,17 @@ func (r *Record) Work() *entry.Work {
 	return w
 }
 
-// Receipt returns the part of the outcome that the record holds.
+// Receipt returns the part of the outcome that the record holds. That lacks its Output if ReasonBytes is set.
 func (r *Record) Receipt() *entry.Outcome {
 	return &entry.Outcome{Position: r.Entry.Position, Verdict: r.Verdict, GasUsed: r.GasUsed, Logs: r.Logs, Output: r.Output}
+}
+
+// ReceiptChecksum returns that of the whole outcome.
+func (r *Record) ReceiptChecksum() uint64 {
+	if r.ReasonBytes != 0 {
+		return r.ReasonSum
+	}
+	return r.Receipt().ReceiptChecksum()
 }
 
 // The directories of a store.

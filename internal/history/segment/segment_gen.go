@@ -132,151 +132,6 @@ func (z *Block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	if z.Entry == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Entry.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
-	for za0001 := range z.Inputs {
-		o = msgp.AppendBytes(o, (z.Inputs[za0001])[:])
-	}
-	o = msgp.AppendUint8(o, uint8(z.Verdict))
-	o = msgp.AppendUint64(o, z.GasUsed)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
-	for za0003 := range z.Logs {
-		o, err = z.Logs[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Logs", za0003)
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, z.Output)
-	o, err = z.Growth.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Growth")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Entry = nil
-	} else {
-		if z.Entry == nil {
-			z.Entry = new(entry.Entry)
-		}
-		bts, err = z.Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
-		}
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Inputs")
-		return
-	}
-	if cap(z.Inputs) >= int(zb0002) {
-		z.Inputs = (z.Inputs)[:zb0002]
-	} else {
-		z.Inputs = make([]common.Hash, zb0002)
-	}
-	for za0001 := range z.Inputs {
-		bts, err = msgp.ReadExactBytes(bts, (z.Inputs[za0001])[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Inputs", za0001)
-			return
-		}
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Verdict")
-			return
-		}
-		z.Verdict = entry.Verdict(zb0003)
-	}
-	z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GasUsed")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Logs")
-		return
-	}
-	if cap(z.Logs) >= int(zb0004) {
-		z.Logs = (z.Logs)[:zb0004]
-	} else {
-		z.Logs = make([]entry.Log, zb0004)
-	}
-	for za0003 := range z.Logs {
-		bts, err = z.Logs[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Logs", za0003)
-			return
-		}
-	}
-	z.Output, bts, err = msgp.ReadBytesBytes(bts, z.Output)
-	if err != nil {
-		err = msgp.WrapError(err, "Output")
-		return
-	}
-	bts, err = z.Growth.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Growth")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Record) Msgsize() (s int) {
-	s = 1
-	if z.Entry == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Entry.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Inputs) * (32 * (msgp.ByteSize))) + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0003 := range z.Logs {
-		s += z.Logs[za0003].Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *codes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -595,5 +450,194 @@ func (z *page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *page) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *recordFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	if z.Entry == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entry.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
+	for za0001 := range z.Inputs {
+		o = msgp.AppendBytes(o, (z.Inputs[za0001])[:])
+	}
+	o = msgp.AppendUint8(o, uint8(z.Verdict))
+	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
+	for za0003 := range z.Logs {
+		o, err = z.Logs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBytes(o, z.Output)
+	o, err = z.Growth.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Growth")
+		return
+	}
+	o = msgp.AppendUint32(o, z.ReasonBytes)
+	o = msgp.AppendUint64(o, z.ReasonSum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recordFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Entry = nil
+		} else {
+			if z.Entry == nil {
+				z.Entry = new(entry.Entry)
+			}
+			bts, err = z.Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inputs")
+			return
+		}
+		if cap(z.Inputs) >= int(zb0002) {
+			z.Inputs = (z.Inputs)[:zb0002]
+		} else {
+			z.Inputs = make([]common.Hash, zb0002)
+		}
+		for za0001 := range z.Inputs {
+			bts, err = msgp.ReadExactBytes(bts, (z.Inputs[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Inputs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Verdict")
+				return
+			}
+			z.Verdict = entry.Verdict(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasUsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs")
+			return
+		}
+		if cap(z.Logs) >= int(zb0004) {
+			z.Logs = (z.Logs)[:zb0004]
+		} else {
+			z.Logs = make([]entry.Log, zb0004)
+		}
+		for za0003 := range z.Logs {
+			bts, err = z.Logs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Logs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Output, bts, err = msgp.ReadBytesBytes(bts, z.Output)
+		if err != nil {
+			err = msgp.WrapError(err, "Output")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Growth.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Growth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReasonBytes, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReasonBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReasonSum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReasonSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recordFields) Msgsize() (s int) {
+	s = 1
+	if z.Entry == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entry.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Inputs) * (32 * (msgp.ByteSize))) + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Logs {
+		s += z.Logs[za0003].Msgsize()
+	}
+	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
 	return
 }

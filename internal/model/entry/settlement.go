@@ -57,6 +57,12 @@ func (o *Outcome) Checksums() Checksums {
 	return sums
 }
 
+// WithReceipt returns the checksums of the same outcome with another ReceiptChecksum.
+func (c Checksums) WithReceipt(sum uint64) Checksums {
+	c.receipt = sum
+	return c
+}
+
 // Match reports whether all that a settlement says of the result is true of a whole outcome with these checksums.
 func (c Checksums) Match(s *Settlement) bool {
 	if s.IsBare() {

@@ -17,8 +17,11 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// A page from history ends with the block that brings it to this many blocks and entries together.
-const sealedPageItems = 4096
+// A page from history ends with the block that brings it to this many blocks and entries together, or to this many bytes.
+const (
+	sealedPageItems = 4096
+	sealedPageBytes = 16 << 20
+)
 
 // batch is a step of the log with its transactions decoded: nil where one is not what its entry says.
 // From history it is a whole block, or the rest of one, and has records in place of settlements.
@@ -83,8 +86,9 @@ func (r *logReader) fromHistory(ctx context.Context, head *protocol.Head) (page 
 	if err := r.sealed.Refresh(ctx, false); err != nil {
 		return nil, pruned(err)
 	}
+	items, bytes := 0, 0
 	// The relays may have given only the start of the last block.
-	for number, items := max(r.block, r.sealed.FirstBlock()), 0; r.seq < head.Seq && items < sealedPageItems; number++ {
+	for number := max(r.block, r.sealed.FirstBlock()); r.seq < head.Seq && items < sealedPageItems && bytes < sealedPageBytes; number++ {
 		if len(page) > 0 && number > r.sealed.End().LastBlock {
 			break
 		}
@@ -100,7 +104,8 @@ func (r *logReader) fromHistory(ctx context.Context, head *protocol.Head) (page 
 			Block: block.Number, Time: block.Time, Ancestry: block.Ancestry,
 		}}
 		err = r.sealed.EachIn(ctx, r.position+1, b.Last, func(record *segment.Record) bool {
-			b.Entries, b.records = append(b.Entries, record.Entry), append(b.records, record)
+			record.Output = nil // nothing compares it, and an earlier release's block may have gigabytes
+			b.Entries, b.records, bytes = append(b.Entries, record.Entry), append(b.records, record), bytes+record.Bytes()
 			return true
 		})
 		if err != nil {

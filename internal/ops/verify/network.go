@@ -198,7 +198,7 @@ func (a *auditor) replay(ctx context.Context, b batch) error {
 			outcomes = append(outcomes, hostOutcome{"history", record.Receipt()})
 		}
 		if right := a.replayEntry(e, b.messages[i], outcomes); b.records == nil {
-			a.expectSettlement(e, inputs, right)
+			a.expectSettlement(e, inputs, right, record)
 		}
 		a.compareHalted(ctx, e.Position)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -16,7 +17,7 @@ type expectation struct {
 }
 
 // expectSettlement takes an entry's inputs and its right receipt. The replay must have come to just after it.
-func (a *auditor) expectSettlement(e *entry.Entry, inputs []byte, receipt *entry.Outcome) {
+func (a *auditor) expectSettlement(e *entry.Entry, inputs []byte, receipt *entry.Outcome, sealed *segment.Record) {
 	o := *receipt
 	o.Position, o.Code = e.Position, nil
 	after := make([]common.Hash, len(e.Claims))
@@ -29,7 +30,12 @@ func (a *auditor) expectSettlement(e *entry.Entry, inputs []byte, receipt *entry
 		}
 	}
 	o.Inputs, o.Outputs = inputs, e.PackOutputs(after)
-	a.unsettled[e.Position] = expectation{o.Settlement(e.Sender, e.Nonce), o.Checksums()}
+	want := expectation{o.Settlement(e.Sender, e.Nonce), o.Checksums()}
+	if sealed != nil { // the receipt is then history's, and may lack its reason
+		want.Receipt = sealed.ReceiptChecksum()
+		want.sums = want.sums.WithReceipt(want.Receipt)
+	}
+	a.unsettled[e.Position] = want
 }
 
 func (a *auditor) compareSettlement(got *entry.Settlement) {
