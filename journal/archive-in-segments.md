@@ -111,6 +111,16 @@ In the promises' runs, relays reported missing files as they lost power. The tes
 
 A recovery from survivors, and spared entries, were only read and covered by the existing tests. The changed tests that were read, of the relay and history, are as strict as before.
 
+## An idle archive's files
+
+On the faster design an idle relay gained a table file every 5 s, and had 480 after 40 minutes. The merged archive does not.
+The faster design kept batches' hashes in rising order, behind the code. Each flush then wrote a table that overlapped no other, and so gave Pebble no reason to compact.
+The merge took the third release's table, whose newest hashes sort next to the head. With the faster design's keys put back, `TestAnIdleArchiveGainsNoFiles` has 168 files after 160 flushes, and otherwise 16.
+Its first form passed with either, since the tests' log brings code now and then, which made the tables overlap.
+
+Every role's folder was also counted each minute on idle networks of real processes, for twelve minutes with a retention of 20 s, and for as long with one of ten minutes.
+Only history's segments grew, by one for each interval of sealing.
+
 ## Bug 362: damage in an unsealed segment
 
 Damage in an unsealed segment stops lookups and pruning until another relay gives a copy, which a network with one sequencer and no relay never gets.
