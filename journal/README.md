@@ -167,5 +167,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The faster design](the-faster-design.md), which is kept as patches.
 - [Its merge](the-merge.md): what was decided and found.
 - [The merge's tests, read a second time](the-merges-tests.md): three that were weaker, and the old reproducers.
+- [Searching for older nodes](searching-for-older-nodes.md) on a large network.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.

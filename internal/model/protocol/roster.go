@@ -23,7 +23,16 @@ var (
 	// An operator who gives the serial number of its own certificate as OldestOperator has the node refuse all older ones.
 	// It is the only call that is left to a removed node, which finds out by it.
 	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator, cluster.Agent).ForAnyCertificate()
+	// FindOlder has a sequencer ask all the nodes on its list which release they run. Callers share a search, but only one that began after their call arrived.
+	FindOlder = rpc.Define[None, OlderNodes](178, "FindOlder", relay, host, gateway, lane, history)
 )
+
+// OlderNodes are those that have answered in an earlier wire protocol.
+type OlderNodes struct {
+	Asked uint64 // a hash of the names of all that were asked
+	Count int
+	First string // by name
+}
 
 // A Roster is the list of nodes, as the log has it.
 type Roster struct {

@@ -236,6 +236,9 @@ func (e *Env) play(ctx context.Context, role Role, inspect func(*Env) error, ser
 	if e.Self.Role == cluster.Relay {
 		e.passHeads()
 	}
+	if e.Self.Role == cluster.Sequencer {
+		e.serveSearches(member)
+	}
 	serveAnswers(e)
 	defer e.questions.withdrawAll()
 	e.keepProof(member, &servers)
