@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/probe"
 )
 
@@ -34,6 +35,9 @@ func wantClean(t *testing.T, r *Report, failed int) {
 }
 
 func TestAnHonestNodePasses(t *testing.T) {
+	if clocktest.Run(t, TestAnHonestNodePasses) {
+		return
+	}
 	for name, change := range map[string]func(*Config){
 		"check afterwards": func(*Config) {},
 		"check live":       func(c *Config) { c.CheckLive = true },
@@ -42,14 +46,12 @@ func TestAnHonestNodePasses(t *testing.T) {
 		"reads":            func(c *Config) { c.Load.Workload, c.Calls = "mint", 100 }, // the fake's past is its present
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			config := new(fake).start(t, true)
 			change(&config)
 			wantClean(t, run(t, config), 0)
 		})
 	}
 	t.Run("over HTTP, twice with one seed", func(t *testing.T) {
-		t.Parallel()
 		config := new(fake).start(t, false)
 		wantClean(t, run(t, config), 0)
 		wantClean(t, run(t, config), 0)
@@ -57,6 +59,9 @@ func TestAnHonestNodePasses(t *testing.T) {
 }
 
 func TestAReleasedNodeIsAskedNothingMoreAndItsLieIsFound(t *testing.T) {
+	if clocktest.Run(t, TestAReleasedNodeIsAskedNothingMoreAndItsLieIsFound) {
+		return
+	}
 	for _, lies := range []int{0, 1} {
 		toTell := lies
 		node := &fake{onValue: func(method string, value []byte) {
@@ -74,7 +79,9 @@ func TestAReleasedNodeIsAskedNothingMoreAndItsLieIsFound(t *testing.T) {
 }
 
 func TestReceiptsAreCheckedEvenIfTheNodeThenAnswersNothing(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestReceiptsAreCheckedEvenIfTheNodeThenAnswersNothing) {
+		return
+	}
 	node := &fake{down: true, onReceipt: func(r *fakeReceipt) { r.GasUsed++ }}
 	r, err := Run(t.Context(), node.start(t, true))
 	if err == nil || r == nil {
@@ -86,6 +93,9 @@ func TestReceiptsAreCheckedEvenIfTheNodeThenAnswersNothing(t *testing.T) {
 }
 
 func TestOnePlantedWrongValueIsFound(t *testing.T) {
+	if clocktest.Run(t, TestOnePlantedWrongValueIsFound) {
+		return
+	}
 	// Each lie reports whether it found something to change, and is told only once.
 	receipt := func(lie func(*fakeReceipt) bool) *fake {
 		told := false
@@ -118,7 +128,6 @@ func TestOnePlantedWrongValueIsFound(t *testing.T) {
 		"call":      {value("call"), "eth_call"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			config := test.node.start(t, true)
 			if name == "call" {
 				config.Load.Workload, config.Calls = "mint", 100
@@ -133,7 +142,9 @@ func TestOnePlantedWrongValueIsFound(t *testing.T) {
 }
 
 func TestBrokenConnectionsLoseNothing(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestBrokenConnectionsLoseNothing) {
+		return
+	}
 	node := new(fake)
 	node.onReceipt = func(r *fakeReceipt) { // the transaction has run, and its answer is lost
 		if r.Position%200 == 0 {
@@ -150,7 +161,9 @@ func TestBrokenConnectionsLoseNothing(t *testing.T) {
 }
 
 func TestARequestWithoutAnAnswerIsGivenUpAndSentAgain(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestARequestWithoutAnAnswerIsGivenUpAndSentAgain) {
+		return
+	}
 	var seen sync.Map
 	var ignored atomic.Int64
 	// It never answers the first request for a transaction, as if that had gone to a paused gateway.
@@ -192,7 +205,9 @@ func TestARequestEndsOnlyOnce(t *testing.T) {
 }
 
 func TestTheRateChanges(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestTheRateChanges) {
+		return
+	}
 	config := new(fake).start(t, true)
 	config.Load.Rate, config.Load.ThenRate, config.Load.ThenFor = 2000, 200, 500*time.Millisecond
 	r := run(t, config)
@@ -217,7 +232,9 @@ func TestStolenTimeIsCountedOnceForEachMachine(t *testing.T) {
 }
 
 func TestARefusalIsInfinitelySlowAndStrandsNobody(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestARefusalIsInfinitelySlowAndStrandsNobody) {
+		return
+	}
 	refused := false
 	node := &fake{beforeSend: func(*core.Message) error {
 		if !refused {
@@ -234,7 +251,9 @@ func TestARefusalIsInfinitelySlowAndStrandsNobody(t *testing.T) {
 }
 
 func TestTheSplitFindsWhatAFaultDelays(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestTheSplitFindsWhatAFaultDelays) {
+		return
+	}
 	node, down := new(fake), -1
 	node.beforeSend = func(msg *core.Message) error {
 		if node.GroupOf(*msg.To) == down {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -19,6 +20,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // fake answers as a gateway of four groups does, and tells whatever lies a test gives it.
@@ -78,7 +80,7 @@ func (f *fake) start(t *testing.T, webSockets bool) Config {
 	if webSockets {
 		handler = calls.WebsocketHandler(nil)
 	}
-	server := httptest.NewUnstartedServer(handler)
+	server := &httptest.Server{Listener: clocktest.Listen(t), Config: &http.Server{Handler: handler}}
 	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -89,7 +91,7 @@ func (f *fake) start(t *testing.T, webSockets bool) Config {
 	t.Cleanup(server.Close)
 
 	config := Defaults()
-	config.RPC, config.Progress = []string{server.URL}, f
+	config.RPC, config.Network, config.Progress = []string{server.URL}, clocktest.Sockets(), f
 	config.Load.Workload, config.Load.Senders, config.Load.Contracts, config.Load.Duration = "hot-pool", 64, 100, 300e6
 	return config
 }
@@ -117,6 +119,7 @@ func (f *fake) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
 }
 
 func (f *fake) SendRawTransactionSync(raw hexutil.Bytes, timeoutMs *int) (*fakeReceipt, error) {
+	time.Sleep(time.Millisecond) // or a closed loop would never let the fake clock move
 	if f.onRequest != nil {
 		f.onRequest(raw, timeoutMs)
 	}

@@ -286,7 +286,7 @@ type joiner struct {
 func (b *joiner) joinOnce(ctx context.Context, addr string) (assigned bool, err error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := b.network().Dial(ctx, addr)
 	if err != nil {
 		return false, err
 	}

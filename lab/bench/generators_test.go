@@ -4,26 +4,24 @@ import (
 	"context"
 	"io"
 	"math"
-	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
 	"golang.org/x/sync/errgroup"
+
+	"weft.dev/weft/internal/platform/clocktest"
 )
 
 // withOthers has another generator join for each writer, which gets its progress.
 func withOthers(ctx context.Context, t *testing.T, config *Config, progress ...io.Writer) (finish func() error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := clocktest.Listen(t)
 	config.Generators = Generators{listener, 1 + len(progress)}
 	var joined errgroup.Group
 	for _, w := range progress {
 		own := Defaults()
-		own.RPC, own.Progress = config.RPC, w
+		own.RPC, own.Network, own.Progress = config.RPC, config.Network, w
 		joined.Go(func() error { return Join(ctx, listener.Addr().String(), own) })
 	}
 	return func() error {
@@ -33,7 +31,9 @@ func withOthers(ctx context.Context, t *testing.T, config *Config, progress ...i
 }
 
 func TestSeveralGeneratorsSendOneLoadOnce(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestSeveralGeneratorsSendOneLoadOnce) {
+		return
+	}
 	alone := run(t, new(fake).start(t, true))
 
 	sends := 0
@@ -50,7 +50,9 @@ func TestSeveralGeneratorsSendOneLoadOnce(t *testing.T) {
 }
 
 func TestEveryGeneratorsReceiptsAreChecked(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestEveryGeneratorsReceiptsAreChecked) {
+		return
+	}
 	config := (&fake{onReceipt: func(r *fakeReceipt) { r.GasUsed++ }}).start(t, true)
 	defer withOthers(t.Context(), t, &config, io.Discard, io.Discard)()
 	if r := run(t, config); r.Mismatches.Count != r.Waits.Count {
@@ -59,7 +61,9 @@ func TestEveryGeneratorsReceiptsAreChecked(t *testing.T) {
 }
 
 func TestEachRateAfterOneSetupIsReportedAndCheckedByItself(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestEachRateAfterOneSetupIsReportedAndCheckedByItself) {
+		return
+	}
 	node, loads := new(fake), 0
 	node.onReceipt = func(r *fakeReceipt) {
 		if loads == 1 {
@@ -91,7 +95,9 @@ func TestEachRateAfterOneSetupIsReportedAndCheckedByItself(t *testing.T) {
 }
 
 func TestNoRateFollowsOneThatOverloadedTheNetwork(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestNoRateFollowsOneThatOverloadedTheNetwork) {
+		return
+	}
 	config := new(fake).start(t, true)
 	config.LastRatePast = time.Microsecond
 	reports, err := RunRates(t.Context(), config, 1000, 2000)
@@ -102,7 +108,9 @@ func TestNoRateFollowsOneThatOverloadedTheNetwork(t *testing.T) {
 }
 
 func TestEveryGeneratorsCallsAreChecked(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestEveryGeneratorsCallsAreChecked) {
+		return
+	}
 	answered := 0
 	config := (&fake{onValue: func(method string, value []byte) {
 		if method == "call" {
@@ -122,7 +130,9 @@ type writerFunc func(string)
 func (f writerFunc) Write(line []byte) (int, error) { f(string(line)); return len(line), nil }
 
 func TestAGeneratorThatDiesFailsTheRun(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestAGeneratorThatDiesFailsTheRun) {
+		return
+	}
 	config := new(fake).start(t, true)
 	config.Load.Rate, config.Load.Duration = 100, 2*time.Second
 	ctx, kill := context.WithCancel(t.Context())
@@ -138,7 +148,9 @@ func TestAGeneratorThatDiesFailsTheRun(t *testing.T) {
 }
 
 func TestALoadThatCannotHoldEndsEarlyAndIsStillChecked(t *testing.T) {
-	t.Parallel()
+	if clocktest.Run(t, TestALoadThatCannotHoldEndsEarlyAndIsStillChecked) {
+		return
+	}
 	config := new(fake).start(t, true)
 	config.Load.Rate, config.Load.Duration, config.GiveUpPast = 300, time.Minute, time.Nanosecond
 	r := run(t, config)

@@ -12,11 +12,15 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/lab/workload"
 )
 
 // The node holds back what would touch a group, as it must, and all mints, for no reason.
 func TestOnlyWhatWouldHaveTouchedTheGroupIsStuck(t *testing.T) {
+	if clocktest.Run(t, TestOnlyWhatWouldHaveTouchedTheGroupIsStuck) {
+		return
+	}
 	for _, live := range []bool{false, true} {
 		node, down := new(fake), true
 		config := node.start(t, true)

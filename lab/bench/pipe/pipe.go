@@ -65,7 +65,7 @@ func Dial(ctx context.Context, network sockets.Network, urls []string, socketsEa
 			case err == nil:
 				c.transports = append(c.transports, s)
 			case isHTTP && errors.Is(err, errNoUpgrade):
-				c.transports = append(c.transports, newPoster(ctx, url))
+				c.transports = append(c.transports, newPoster(ctx, network, url))
 			default:
 				cancel()
 				return nil, fmt.Errorf("connecting to %s: %w", url, err)

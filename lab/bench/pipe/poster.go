@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"net/http"
+
+	"weft.dev/weft/internal/platform/sockets"
 )
 
 const maxPosts = 1024 // at once; each needs a connection
@@ -17,8 +20,9 @@ type poster struct {
 	slots  chan struct{}
 }
 
-func newPoster(ctx context.Context, url string) *poster {
-	connections := &http.Transport{MaxIdleConnsPerHost: maxPosts}
+func newPoster(ctx context.Context, network sockets.Network, url string) *poster {
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }
+	connections := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: maxPosts}
 	context.AfterFunc(ctx, connections.CloseIdleConnections)
 	return &poster{ctx, url, http.Client{Transport: connections, Timeout: patience}, make(chan struct{}, maxPosts)}
 }
