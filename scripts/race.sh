@@ -16,5 +16,6 @@ packages=$(go list -f '{{.ImportPath}} {{join .Imports " "}} ' ./internal/... |
 # These have most of the work, so they begin first.
 first=(./internal/host ./internal/ops/roles ./internal/sequencer ./internal/history)
 
+# Under the detector a test on the fake clock has one processor, so it takes as many tests as cores to fill them.
 # shellcheck disable=SC2086
-scripts/capped.sh go test -race -short -timeout 30m "$@" "${first[@]}" $packages
+scripts/capped.sh go test -parallel "$(nproc)" -race -short -timeout 30m "$@" "${first[@]}" $packages
