@@ -25,6 +25,9 @@ const fewCores, usualCores, manyCores = 2, 4, 8
 // timesItsNodes matches tests that use little CPU, but whose nodes time each other. One node's burst of work must not slow another.
 var timesItsNodes = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog|OneHeavyTransaction|ManyWaitsForOneTransaction`)
 
+// drivesABrowser matches tests whose recorded CPU leaves out that of the browser's own processes.
+var drivesABrowser = regexp.MustCompile(`InABrowser|OnAScreen`)
+
 // fillsUsualCores matches tests that bound waits under a load which nearly fills four slow cores.
 var fillsUsualCores = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)
 
@@ -34,7 +37,7 @@ func coresFor(name string, c cost) int {
 	switch {
 	case fillsUsualCores.MatchString(name):
 		return manyCores
-	case mostlyWaits && !timesItsNodes.MatchString(name):
+	case mostlyWaits && !timesItsNodes.MatchString(name) && !drivesABrowser.MatchString(name):
 		return fewCores
 	}
 	return usualCores
