@@ -11,7 +11,7 @@ No conflict is left, and whole networks run. The stored networks of all three re
 
 Left to do:
 
-1. A full run of CI. The race detector has seen only a few tests, and most slow tests of `lab/promises` have not run. New slow tests have no lines in `scripts/slow/costs.txt`.
+1. Done: [a full run of CI](full-runs.md). It has all the tests that the sections below call not run.
 2. Done: [a second reading of the changed tests](the-merges-tests.md).
 3. Three alternating runs against `48af630c`. No rate has been measured since the merge. If it falls short, look first at the relay's sums, the second encoding of shared outcomes, and `checkInputs`.
 4. Somebody who wrote none of it tries to break it on real processes.
@@ -199,7 +199,7 @@ No marker is left in the merged tree. Decisions are in `journal/merging-the-labo
 |---|---|
 | Passed once, on a busy machine | `lab/lint`; `lab/cases/log`; `lab/upgrade`, but for bug 453's marked test and `TestARecoveryKeeps...`, which were not run here; `TestTheJudgeNoticesEveryLie`; the scenario `random` with seeds 1 and 2; `history`, `three-sequencers`, `lost-zone`, `heal`, `sick` and `cold-start` with seed 2; the catchers of the planted bugs |
 | Not run | The other slow tests of `lab/promises`, and its other scenarios; `scripts/promises.sh`, whose edit for a next release was mended; the benchmark in `lab/lanestage` |
-| Left | `docs/results.md` and the README's figures are from before the merge, and say so. The one stop was not timed with a large archive. The new tests have no lines in `scripts/slow/costs.txt` |
+| Left | `docs/results.md` and the README's figures are from before the merge, and say so. The one stop was not timed with a large archive |
 
 `promises -third-release` stays, since the load of the one stop begins on that release's gateways.
 
