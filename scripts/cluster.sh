@@ -16,6 +16,7 @@
 #   cluster.sh check                          weft verify, which needs a retention longer than the network's life
 #
 # WEFT  the binary (default: bin/weft)     CONF  the layout (default: bin/cluster)
+# ZONES how many zones there are; the machines of each role go to them in turn (default: 3)
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 weft=${WEFT:-$root/bin/weft} conf=${CONF:-$root/bin/cluster} bytecode=$root/bin/bytecode
@@ -47,7 +48,7 @@ do_lay-out() {
 		sequencers | relays | gateways | lanes | hosts | history) role=${word%s} ;;
 		*)
 			[ -n "$role" ] || usage
-			[ -n "${roles[$word]:-}" ] || names+=("$word")
+			[ -n "${roles[$word]:-}" ] || names+=("$word") roles[$word]=" zone=z$((${count[$role]:-0} % ${ZONES:-3}))"
 			roles[$word]+=" $role" count[$role]=$((${count[$role]:-0} + 1))
 			;;
 		esac

@@ -59,6 +59,7 @@ type Report struct {
 	Errors     map[string]int `json:"errors,omitempty"`
 	Usage      []Usage        `json:"usage,omitempty"`
 	Machines   Machines       `json:"machines,omitzero"`
+	Steps      []Step         `json:"steps,omitempty"`
 	Own        Own            `json:"own"`
 
 	Watched *probe.Report `json:"watched,omitempty"`

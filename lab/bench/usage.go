@@ -29,6 +29,7 @@ type Usage struct {
 	SentBytesPerTx   float64 `json:"sentBytesPerTx"`     // to other nodes
 	MostSentPerTx    float64 `json:"mostSentBytesPerTx"` // by one node: among sequencers, the leader
 	WrittenPerTx     float64 `json:"writtenBytesPerTx"`  // to disks
+	Busiest          string  `json:"busiest"`            // the node, and its machine
 	BusiestCores     float64 `json:"busiestCores"`
 	LargestMemoryMiB float64 `json:"largestMemoryMiB"`
 	// MemoryMiB is the largest node's in each of equal parts of the load.
@@ -152,7 +153,7 @@ func (m *meter) report(txs, ownTxs int, r *Report) {
 	_, memory := ownUsage()
 	r.Own = Own{float64(m.ownCPU.Microseconds()) / float64(ownTxs), memory, max(r.Own.Stolen, m.stolen)}
 	elapsed, before, after := m.elapsed, m.before, m.after
-	r.Machines = measureMachines(m.nodes, before, after)
+	r.Machines, r.Steps = measureMachines(m.nodes, before, after), measureSteps(before, after)
 	counters := map[string]float64{} // of all roles, since a lane may be a node or part of a gateway
 	for _, role := range []cluster.Role{cluster.Gateway, cluster.Lane, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Loops: map[string]float64{}, Counters: map[string]float64{}}
@@ -192,7 +193,9 @@ func (m *meter) report(txs, ownTxs int, r *Report) {
 			u.MostSentPerTx = max(u.MostSentPerTx, grown(probe.MetricSent)/float64(txs))
 			u.MeanConnections += (after[i][probe.MetricConnections] - u.MeanConnections) / float64(u.Nodes)
 			u.MostConnections = max(u.MostConnections, after[i][probe.MetricConnections])
-			u.BusiestCores = max(u.BusiestCores, grown(probe.MetricCPU)/elapsed.Seconds())
+			if cores := grown(probe.MetricCPU) / elapsed.Seconds(); cores >= u.BusiestCores {
+				u.Busiest, u.BusiestCores = node.Name+" on "+node.Machine(), cores
+			}
 			u.LargestMemoryMiB = max(u.LargestMemoryMiB, after[i][probe.MetricMemory]/(1<<20))
 		}
 		if u.Nodes > 0 {
@@ -210,15 +213,17 @@ func (r *Report) printUsage(w io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "role\tnodes\tleft out\tCPU µs/tx\tbusiest, cores\tsent B/tx\tmost by one\twritten B/tx\tconnections in\tmost\tlargest, MiB\t  over time")
+	fmt.Fprintln(table, "role\tnodes\tleft out\tCPU µs/tx\tbusiest, cores\tsent B/tx\tmost by one\twritten B/tx\tconnections in\tmost\tlargest, MiB\t  over time, and the busiest node")
 	for _, u := range r.Usage {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t  %v\n", u.Role, u.Nodes, u.LeftOut, u.CPUMicrosPerTx, u.BusiestCores,
-			u.SentBytesPerTx, u.MostSentPerTx, u.WrittenPerTx, u.MeanConnections, u.MostConnections, u.LargestMemoryMiB, u.MemoryMiB)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t  %v %s\n", u.Role, u.Nodes, u.LeftOut, u.CPUMicrosPerTx, u.BusiestCores,
+			u.SentBytesPerTx, u.MostSentPerTx, u.WrittenPerTx, u.MeanConnections, u.MostConnections, u.LargestMemoryMiB, u.MemoryMiB, u.Busiest)
 	}
 	fmt.Fprintln(table)
 	table.Flush()
 	r.printLoops(w)
 	r.printCPU(w)
+	r.printSteps(w)
+	r.Machines.printSpent(w)
 	labelled(w)("machines", "%v", r.Machines)
 	labelled(w)("each tx", "%v", r.PerTx)
 	voids := r.counted("weft_gateway_voids_total") + r.counted("weft_lane_voids_total")

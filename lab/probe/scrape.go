@@ -2,6 +2,7 @@ package probe
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -27,10 +28,15 @@ const (
 	MetricCores      = "weft_machine_cores"
 	MetricMachineCPU = "weft_machine_cpu_seconds_total"
 	MetricStolen     = "weft_machine_stolen_seconds_total"
+	MetricSpent      = "weft_machine_spent_seconds_total"
 )
 
+// MetricSteps is a gateway's histogram of the time that transactions take in each step.
+const MetricSteps = "weft_gateway_step_seconds"
+
 // Metrics is one node's counters and gauges, each summed over its labels.
-// Each loop also has an entry of its own: MetricLoopBusy, a space, and the name of the loop.
+// Each series of MetricLoopBusy and MetricSpent also has an entry of its own: the name, a space, and its label.
+// So has each bucket of MetricSteps: the name, the route, the step and the upper bound.
 type Metrics map[string]float64
 
 // Scrape reads a node's metrics from its ops port. It returns nil for a node that does not answer soon.
@@ -57,8 +63,17 @@ func Scrape(ctx context.Context, node cluster.Node) Metrics {
 	for name, family := range families {
 		for _, metric := range family.Metric {
 			m[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			if name == MetricLoopBusy {
-				m[name+" "+metric.Label[0].GetValue()] = metric.GetCounter().GetValue()
+			series := name
+			for _, label := range metric.Label {
+				series += " " + label.GetValue()
+			}
+			switch name {
+			case MetricLoopBusy, MetricSpent:
+				m[series] = metric.GetCounter().GetValue()
+			case MetricSteps:
+				for _, bucket := range metric.GetHistogram().GetBucket() {
+					m[fmt.Sprint(series, " ", bucket.GetUpperBound())] = float64(bucket.GetCumulativeCount())
+				}
 			}
 		}
 	}

@@ -27,7 +27,7 @@ func TestANodeGivesUpCoresOnlyWhileOthersCrowdItsMachine(t *testing.T) {
 		{"nearly a crowd", 1, 17, 0, most},
 	} {
 		idle := most - second.own - second.others - second.stolen
-		now := machineTime{before.all + most, before.stolen + second.stolen, before.idle + idle, before.own + second.own}
+		now := machineTime{all: before.all + most, stolen: before.stolen + second.stolen, idle: before.idle + idle, own: before.own + second.own}
 		c.observe(before, now, time.Second)
 		if before, cores = now, c.coresFor(least, cores, most); cores != second.cores {
 			t.Errorf("%s: %d cores, want %d", second.what, cores, second.cores)

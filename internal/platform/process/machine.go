@@ -17,16 +17,20 @@ func RegisterMetrics(registry *prometheus.Registry) {
 
 	total := prometheus.NewDesc("weft_machine_cpu_seconds_total", "The time of all the machine's cores: busy, idle or stolen.", nil, nil)
 	stolen := prometheus.NewDesc("weft_machine_stolen_seconds_total", "The time for which the machine's cores had work, but the hypervisor ran something else.", nil, nil)
+	spent := prometheus.NewDesc("weft_machine_spent_seconds_total", "The time of the machine's cores in programs, in the kernel, and idle while a disk was awaited.", []string{"on"}, nil)
 	registry.MustRegister(Scraped(collectBytesWritten), Scraped(func(metrics chan<- prometheus.Metric) {
 		if t := readMachineTime(); t.all > 0 {
 			metrics <- prometheus.MustNewConstMetric(total, prometheus.CounterValue, t.all)
 			metrics <- prometheus.MustNewConstMetric(stolen, prometheus.CounterValue, t.stolen)
+			for on, seconds := range map[string]float64{"programs": t.programs, "kernel": t.kernel, "disk": t.disk} {
+				metrics <- prometheus.MustNewConstMetric(spent, prometheus.CounterValue, seconds, on)
+			}
 		}
 	}))
 }
 
 // A machineTime is the seconds of all the machine's cores so far, and parts of those.
-type machineTime struct{ all, stolen, idle, own float64 }
+type machineTime struct{ all, stolen, idle, own, programs, kernel, disk float64 }
 
 // readMachineTime returns zeros if the system does not tell, as only Linux does.
 func readMachineTime() machineTime {
@@ -39,8 +43,12 @@ func readMachineTime() machineTime {
 		return machineTime{}
 	}
 	cpu := stat.CPUTotal // the time of its own guests is part of User and Nice
-	all := cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	return machineTime{all: all, stolen: cpu.Steal, idle: cpu.Idle + cpu.Iowait, own: workers.CPUTime().Seconds()}
+	t := machineTime{
+		programs: cpu.User + cpu.Nice, kernel: cpu.System + cpu.IRQ + cpu.SoftIRQ, stolen: cpu.Steal,
+		idle: cpu.Idle + cpu.Iowait, disk: cpu.Iowait, own: workers.CPUTime().Seconds(),
+	}
+	t.all = t.programs + t.kernel + t.stolen + t.idle
+	return t
 }
 
 var bytesWritten = prometheus.NewDesc("weft_node_written_bytes_total", "Bytes that the process has written to disks.", nil, nil)
