@@ -30,6 +30,24 @@ There is no limit on one transaction's trace. Gas allows one of 200 GB, which no
 
 The first frame's gas is now without the intrinsic gas, as in Parity's format, so the comparison with anvil no longer leaves it out. Erigon and Parity were not run: their forms are as the review read them.
 
+## Times
+Medians in ms of 3 to 9 calls, over HTTP to a dev network on four cores of a busy machine. The two builds ran once each, so only large differences count.
+
+| Transaction | Method | Before | After |
+|---|---|---|---|
+| 4 frames | Each of the five | 1.8 to 3.8 | 1.4 to 2.8 |
+| 20,001 frames, 9.8 MB | `trace_transaction` | 365 | 117 |
+| | `trace_block` | 380 | 99 |
+| | `ots_traceTransaction` | 257 | 198 |
+| | `ots_getInternalOperations` | 213 | 127 |
+| | `trace_filter`, for one frame | 207 | 54 |
+| 401 frames, 80 MB | `trace_transaction`, `ots_traceTransaction` | An error | 550, 554 |
+| | `trace_block` | An error | 871 |
+| | `ots_getInternalOperations`, and `trace_filter` for one frame | An error | 4, 3 |
+| 500 of 6 frames | `trace_filter`, by blocks and by the index | 118, 119 | 74, 92 |
+
+The 80 MB first took 958 to 1,289 ms. The attempt at a whole reply encoded 48 MiB, and charged the client for them, before the stream began again. It now ends as soon as a run's frames do not fit.
+
 ## Tests
 `TestParitysFramesAreWholeAndAgreeWithGoEthereums` takes 300 random runs in windows of random sizes, and decodes each frame into types that need every field, as alloy's do.
 `TestOneLargeTraceHidesNoFrameOfItsBlock` and `TestFramesAreThoseOfTheirFormats` ask a network.

@@ -107,6 +107,7 @@ func TestTheDemoInABrowser(t *testing.T) {
 	b.sees("#keys", "group")
 	b.until("parseInt(document.getElementById('rate').innerText) > 0")
 
+	b.sees("#latest", "swap")
 	swap := b.until("[...document.querySelectorAll('#latest .row')].find(row => row.querySelectorAll('.tag').length >= 3)?.querySelector('a').title")
 	b.search(swap)
 	b.sees("#lookup", swap, "committed", "swap", "transferFrom", "getReserves", "predict", "execute", "claims")

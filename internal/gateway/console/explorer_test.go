@@ -117,6 +117,10 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.search("0")
 	b.sees("#lookup", "Block 0", "There are none")
 
+	click(`a[href="#blocks"]`)
+	b.until("(list => (list.querySelector('button')?.click(), list.innerText.includes('That is all')))(document.getElementById('blocks'))")
+	b.sees("#blocks", deployed.BlockHash.Hex()[:8], last.BlockHash.Hex()[:8])
+
 	b.search(deployed.ContractAddress.Hex()[2:])
 	hasRows("#reported", 30)
 	click(`#reported a[href^="#tx"]`)
@@ -154,7 +158,9 @@ func TestWhatFailsToLoadIsNotShownAsAFact(t *testing.T) {
 	b.sees("#transfers", "123,450 base units: its decimals can’t be read")
 	b.until(fmt.Sprintf("location.hash = '#group/%d'", group))
 	b.until(`/Size\s+unknown[^]*Lag\s+unknown/.test(document.getElementById('lookup').innerText)`)
-	b.search(newWallet(t, c.File.URLs()[1]).sendAndLeave(&token).Hex())
+	waiting := newWallet(t, c.File.URLs()[1]).sendAndLeave(&token)
+	b.sees("#lookup", "1 transaction")
+	b.search(waiting.Hex())
 	b.sees("#lookup", "not finished", fmt.Sprintf("group %d, which is down", group))
 	c.Start(host, roles.Run)
 	b.sees("#lookup", "committed", "wait for a group")

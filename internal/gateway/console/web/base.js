@@ -94,3 +94,6 @@ function remembering(load) {
     return answers.get(key);
   };
 }
+
+// knownNames returns the gateway's list of common 'methods' or 'events'.
+const knownNames = remembering(kind => request(`console/${kind}`));

@@ -1,4 +1,4 @@
-// The page of a block, and the lists of an address's transactions and token transfers.
+// The pages of blocks, and the lists of an address's transactions and token transfers.
 
 const pageRows = 25;
 const mostRestoredPages = 40;
@@ -44,18 +44,32 @@ function keepPageCount(id, pages) {
 
 const transactionColumns = ['Hash', 'Block', 'Time', 'From', 'To', 'Method', 'Value', ''];
 
+function methodOf(tx, methods) {
+  const selector = tx.input.length < 10 ? '' : tx.input.slice(0, 10);
+  return tx.to ? methods[selector]?.split('(')[0] ?? selector : dim('creation');
+}
+
 async function transactionRows(transactions, receipts) {
-  const methods = await request('console/methods');
+  const methods = await knownNames('methods');
   return transactions.map((tx, i) => {
-    const selector = tx.input.length < 10 ? '' : tx.input.slice(0, 10), isCommitted = Number(receipts[i].status) === 1;
+    const isCommitted = Number(receipts[i].status) === 1;
     return [
       link('tx', tx.hash), blockLink(tx.blockNumber), dim(timeOf(tx.blockTimestamp)),
       link('address', tx.from), tx.to || isCommitted ? link('address', tx.to ?? receipts[i].contractAddress) : dim('no contract'),
-      tx.to ? methods[selector]?.split('(')[0] ?? selector : dim('creation'),
+      methodOf(tx, methods),
       BigInt(tx.value) > 0n && ether(tx.value), pill(isCommitted ? 'committed' : 'reverted'),
     ];
   });
 }
+
+// blocksPage ends at the network's own first block, which is not block 0 if it was imported.
+const blocksPage = () => [pagedTable('blocks', ['Blocks', el('span', {}, 'with the system’s transactions')], ['Block', 'Time', 'Transactions', 'Gas', 'Hash'], async cursor => {
+  const newest = cursor ?? Number(await rpc('eth_blockNumber')), first = Number((await rpc('eth_getHeaderByNumber', 'earliest')).number);
+  const found = await Promise.all(Array.from({length: Math.min(pageRows, newest - first + 1)}, (_, i) => rpc('ots_getBlockDetails', newest - i)));
+  const rows = found.map(({block}) =>
+    [blockLink(block.number), dim(timeOf(block.timestamp)), number(block.transactionCount), number(Number(block.totalGasUsed)), el('span.mono', {}, short(block.hash))]);
+  return {rows, next: newest - pageRows >= first ? newest - pageRows : null};
+})];
 
 async function blockPage(name) {
   const n = Number(name), {block} = await rpc('ots_getBlockDetails', n) ?? {};

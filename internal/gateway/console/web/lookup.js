@@ -79,7 +79,7 @@ function decodeEvent(log, known) {
 
 async function eventList(logs) {
   if (logs.length === 0) return note('It emitted none.');
-  const known = await request('console/events');
+  const known = await knownNames('events');
   const shown = logs.slice(0, mostEvents);
   const addresses = [...new Set(shown.map(log => log.address))];
   const groups = await Promise.all(addresses.map(address => rpc('weft_groupOf', address)));
@@ -105,7 +105,7 @@ function reasonOf({revertReason, error, output}, signatures) {
 }
 
 async function callTree(hash) {
-  const [root, methods] = await Promise.all([rpc('debug_traceTransaction', hash, {tracer: 'callTracer'}), request('console/methods')]);
+  const [root, methods] = await Promise.all([rpc('debug_traceTransaction', hash, {tracer: 'callTracer'}), knownNames('methods')]);
   const groups = new Map();
   let room = mostCalls;
   async function show(call) {

@@ -6,6 +6,7 @@ const routes = [
   [/^#tx\/(0x[0-9a-f]{64})$/i, transactionPage],
   [/^#address\/(0x[0-9a-f]{40})$/i, addressPage],
   [/^#block\/(\d+)$/, blockPage],
+  [/^#blocks$/, blocksPage],
   [/^#position\/(\d+)$/, positionPage],
   [/^#group\/(\d+)$/, groupPage],
 ];

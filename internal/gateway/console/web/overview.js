@@ -25,8 +25,22 @@ function showReport(report) {
   showHeats('keys', report.keys ?? []);
   showTeams(report.teams ?? []);
   showLargest(report.largest ?? []);
-  if ($('latest').matches(':hover, :focus-within')) return; // its rows would leave from under the pointer
-  fill('latest', report.latest?.map(e => row(dim(number(e.position)), link('tx', e.hash), el('span.end'), groupTags(e.groups))) ?? note('Nothing in the last second.'));
+  showLatest(report.latest ?? []);
+}
+
+// showLatest leaves out a method or a status that it can't load. It keeps its rows while the pointer or the focus is on them.
+async function showLatest(sightings) {
+  const isInUse = () => $('latest').matches(':hover, :focus-within');
+  if (isInUse() || $('latest').ariaBusy === 'true') return;
+  $('latest').ariaBusy = 'true';
+  const rows = await Promise.all(sightings.map(async ({position, hash, groups}) => {
+    const [tx, receipt, methods] = await Promise.all([rpc('eth_getTransactionByHash', hash), rpc('eth_getTransactionReceipt', hash), knownNames('methods')]).catch(() => []);
+    return row(
+      dim(number(position)), link('tx', hash), tx && el('span.clipped', {}, methodOf(tx, methods)),
+      receipt && Number(receipt.status) === 0 && pill('reverted'), el('span.end'), groupTags(groups, 3));
+  }));
+  $('latest').ariaBusy = 'false';
+  if (!isInUse()) fill('latest', rows.length > 0 ? rows : note('Nothing in the last second.'));
 }
 
 function showProblems(problems) {

@@ -42,11 +42,12 @@ type walk func(ctx context.Context, from cursor, do func([]protocol.Summary) err
 // So a copy goes on from the same place, and a stream can wait for its client at no cost.
 type frameList struct {
 	Replayer
-	format calltrace.Format
-	walk   walk
-	wants  func(*calltrace.Frame) bool // nil wants all
-	skip   int                         // so many wanted frames are still to be left out
-	left   int                         // and then so many at most are to be written
+	format  calltrace.Format
+	walk    walk
+	wants   func(*calltrace.Frame) bool // nil wants all
+	skip    int                         // so many wanted frames are still to be left out
+	left    int                         // and then so many at most are to be written
+	isWhole bool                        // it is not streamed, so it is of no use once it is full
 
 	at    cursor // the first transaction that is not finished
 	frame int    // the number of its first frame that is not
@@ -60,6 +61,7 @@ func (b Replayer) newFrameList(format calltrace.Format, from cursor, transaction
 // reply returns the whole list or, if that is too large for a reply, has it streamed.
 func (l frameList) reply(ctx context.Context) (text json.RawMessage, _ error) {
 	jsonrpc.OrStream(ctx, new(l).appendPart)
+	l.isWhole = true
 	room, firstBlock, traced := min(limits.ListBytes, l.Limits.ReplyBytes), l.at.block, 0
 	err := l.walk(ctx, l.at, func(transactions []protocol.Summary) (err error) {
 		for part := range slices.Chunk(transactions, ethapi.MostPartTransactions) {
@@ -138,6 +140,9 @@ func (l *frameList) appendRun(ctx context.Context, out []byte, r *replay, room i
 		if l.skip -= skipped; skipped < len(frames) {
 			l.frame = frames[skipped].Number
 		}
+		return out, nil
+	}
+	if l.isWhole && l.frame > 0 && len(frames) < l.left { // it does not fit, so to encode these would be wasted
 		return out, nil
 	}
 	frames = frames[:min(l.left, len(frames))]
