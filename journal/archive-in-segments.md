@@ -123,6 +123,18 @@ Only history's segments grew, by one for each interval of sealing.
 
 ## Bug 362: damage in an unsealed segment
 
-Damage in an unsealed segment stops lookups and pruning until another relay gives a copy, which a network with one sequencer and no relay never gets.
-It stays open. The sound batches could be indexed, but that would make few answers safe: any hash may have a later attempt in the lost batch, and so may any sender. Pruning would then store a nonce that is too low, for ever.
-A true mend needs a second copy of the lost batch's hashes and senders, such as the sequencer's Raft log or history.
+A start after a crash builds the index of an unsealed segment from its batches. So damage there stopped look-ups and pruning until another relay gave a copy, which a network with one sequencer and no relay never gets.
+The third release kept its index apart from the batches, and did not have this.
+
+| Option | |
+|---|---|
+| Index the sound batches | Few answers would be safe: any hash may have a later attempt in the lost batch, and so may any sender. Pruning would then store a nonce that is too low, for ever |
+| Take the batch from the Raft log or from history | The Raft log may have been cut, and history may lack the block, or be absent |
+| Write the index's rows to a second file as they come | It is smaller, but a new format, with work for each entry. And the batch stays lost |
+| **Write the unsealed segment twice** | Chosen, and the only one that was built. It needs no new format, and gives the batch back too |
+
+**Fix.** Where the network has only one archive, an unsealed segment has a *twin*: a second file with the same bytes, which is synced with the first, and deleted once the seal is durable.
+A start that finds the segment damaged puts a whole twin in its place. If both are damaged, it reports that as before. Other networks write no twin, since they copy a damaged archive from another relay.
+The lone sequencer writes its batches twice, and needs up to 256 MiB more for each unsealed segment. What that costs in rate was not measured.
+
+**Tests.** `go test ./internal/relay/... -run 'OnlyArchive|Twin'`. The marked test asked only that sound batches be found. Its replacement demands every answer.

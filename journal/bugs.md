@@ -499,7 +499,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
 | [358](bug-358-a-new-client-starved-in-the-lane.md) | A new client starved in a lane whose runs were all slow | fixed |
 | [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
-| [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | a [known issue](../docs/known-issues.md) |
+| [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | fixed |
 | [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
 | [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
 | [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep others' calls off the short path, and in one loop | a [known issue](../docs/known-issues.md) |

@@ -8,7 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/relay"
+	"weft.dev/weft/internal/sequencer/order/logtest"
 )
 
 func TestPowerMayFailAtAnyStepOfReplacingAnArchive(t *testing.T) {
@@ -57,4 +62,23 @@ func TestPowerMayFailAtAnyStepOfReplacingAnArchive(t *testing.T) {
 		r.expectLog(name, middle)
 		r.stop(name)
 	}
+}
+
+func TestTheOnlyArchiveMendsItsNewestSegmentAfterACrash(t *testing.T) {
+	if clocktest.Run(t, TestTheOnlyArchiveMendsItsNewestSegmentAfterACrash) {
+		return
+	}
+	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Groups: 4})
+	name := c.File.WithRole(cluster.Sequencer)[0].Name
+	r := &rig{Cluster: c, t: t, log: logtest.New(c.File, 1), client: c.Dial(certs.Operator), fed: map[string]*relay.Relay{}, sequencers: []string{name}}
+	r.embed(name)
+	r.grow(100, 10)
+	r.eventually("the log is durable", func() bool { return r.fed[name].Durable() == r.log.Head().Seq })
+	crashed := r.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	r.stop(name)
+	r.SetFS(name, crashed)
+	r.scribble(name, ".seg")
+	r.embed(name)
+	r.expectLog(name, 0)
+	r.expectWhole(name)
 }

@@ -102,6 +102,7 @@ func (r *Relay) archiveOptions(suffix string, damaged func(error)) logstore.Opti
 		Genesis:      r.env.Genesis(),
 		GenesisBlock: r.env.Cluster.GenesisBlock,
 		Log:          r.env.Log,
+		IsOnlyCopy:   func() bool { return len(r.env.Network.Relays()) <= 1 },
 		Damaged:      damaged,
 		Unknown:      r.env.Stop,
 	}

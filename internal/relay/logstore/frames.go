@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/sector"
 )
 
@@ -152,4 +153,12 @@ func (f *frameFile) remove() error {
 		return err
 	}
 	return nil
+}
+
+// replaceWith gives another file this one's name, durably. Neither has been read from yet.
+func (f *frameFile) replaceWith(other *frameFile) error {
+	if err := f.disk.Rename(other.path, f.path); err != nil {
+		return err
+	}
+	return durable.SyncFolder(f.disk, f.disk.PathDir(f.path))
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,10 +42,11 @@ type saver struct {
 	failed  chan struct{} // closed once there is a failure
 }
 
-// An output is a segment whose file may lack bytes, or a sync.
+// An output is a segment whose files may lack bytes, or a sync.
 type output struct {
 	segment       *segment
-	file          vfs.File
+	paths         []string   // its own and any twin's
+	files         []vfs.File // those that have been made
 	saved, synced int64
 }
 
@@ -62,7 +64,11 @@ func (s *saver) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 func (s *saver) begin(next *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.outputs = append(s.outputs, &output{segment: next})
+	o := &output{segment: next, paths: []string{next.data.path}}
+	if next.hasTwin.Load() {
+		o.paths = append(o.paths, next.twin.path)
+	}
+	s.outputs = append(s.outputs, o)
 }
 
 // grew notes new frames.
@@ -100,9 +106,12 @@ func (s *saver) save(durably bool) error {
 		}
 		if err == nil && (durably || hasEnded) {
 			err = s.sync(o)
-		} else if err == nil && o.file != nil {
+		} else if err == nil {
 			// The disk gets the bytes bit by bit. All at once, they would hold up the syncs of a Raft log beside them.
-			_, err = o.file.SyncTo(o.saved)
+			err = o.each(func(file vfs.File) error {
+				_, err := file.SyncTo(o.saved)
+				return err
+			})
 		}
 		if err != nil {
 			s.failure = fmt.Errorf("can't save the log: %w", err)
@@ -125,15 +134,17 @@ func (s *saver) write(o *output) error {
 	if len(frames) == 0 {
 		return nil
 	}
-	if o.file == nil {
-		file, err := s.FS.Create(from.data.path, vfs.WriteCategoryUnspecified)
+	for _, path := range o.paths[len(o.files):] {
+		file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		o.file = file
+		o.files = append(o.files, file)
 	}
-	if _, err := o.file.WriteAt(frames, o.saved); err != nil {
-		return err
+	for _, file := range o.files {
+		if _, err := file.WriteAt(frames, o.saved); err != nil {
+			return err
+		}
 	}
 	o.saved += int64(len(frames))
 	s.unsavedBytes.Add(-int64(len(frames)))
@@ -151,7 +162,7 @@ func (s *saver) sync(o *output) error {
 	if o.synced == o.saved {
 		return nil
 	}
-	err := o.file.SyncData()
+	err := o.each(vfs.File.SyncData)
 	if err == nil && o.synced == 0 {
 		err = durable.SyncFolder(s.FS, s.dir)
 	}
@@ -159,10 +170,15 @@ func (s *saver) sync(o *output) error {
 	return err
 }
 
-func (o *output) close() {
-	if o.file != nil {
-		_ = o.file.Close() // only what was synced counts
+func (o *output) each(do func(vfs.File) error) (err error) {
+	for _, file := range o.files {
+		err = errors.Join(err, do(file))
 	}
+	return err
+}
+
+func (o *output) close() {
+	_ = o.each(vfs.File.Close) // only what was synced counts
 	o.segment.mu.Lock()
 	defer o.segment.mu.Unlock()
 	if len(o.segment.unsaved) == 0 {

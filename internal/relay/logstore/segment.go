@@ -3,8 +3,10 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -15,6 +17,7 @@ import (
 const (
 	segmentSuffix = ".seg"
 	indexSuffix   = ".idx"
+	twinSuffix    = ".twin"
 
 	// A segment ends with its era, or at either of these sizes. They bound the index in memory, and what a start after a crash reads.
 	// Smaller segments would be more places in which to look up a hash or a sender.
@@ -31,6 +34,10 @@ type segment struct {
 	data  frameFile
 	table frameFile // its index, once it is sealed
 	pages *pageCache
+	// twin has the same bytes as data, and is synced with it, from when the segment begins until its seal is durable. Until then
+	// only the batches say which hashes and nonces the segment has, so one damaged batch would leave every look-up in doubt.
+	twin    frameFile
+	hasTwin atomic.Bool // or may have
 
 	mu sync.RWMutex
 	extent
@@ -53,6 +60,7 @@ func (a *Archive) newSegment(in era, seq uint64, first entry.Position, salt uint
 		era: in, seq: seq, first: first, pages: &a.pages,
 		data:  frameFile{disk: disk, path: path + segmentSuffix, salt: salt},
 		table: frameFile{disk: disk, path: path + indexSuffix, salt: ^salt},
+		twin:  frameFile{disk: disk, path: path + twinSuffix, salt: salt},
 	}
 }
 
@@ -123,10 +131,30 @@ func (s *segment) loadIndex() (index, error) {
 	return loaded, nil
 }
 
-// reindex builds the index of a segment that an earlier process did not seal. Damage leaves the segment without an index, and is no error.
-func (s *segment) reindex() error {
+// reindex builds the index of a segment that an earlier process did not seal. If its file is damaged, a whole twin takes that one's place.
+// Other damage leaves the segment without an index, and is no error.
+func (s *segment) reindex(log *slog.Logger) error {
+	built, err := s.indexOf(&s.data)
+	if errors.Is(err, database.ErrDamaged) {
+		damage := err
+		if built, err = s.indexOf(&s.twin); errors.Is(err, database.ErrDamaged) {
+			s.lost = damage
+			return nil
+		} else if err == nil {
+			log.Warn("the archive replaces a damaged segment with its twin", "damage", damage)
+			err = s.data.replaceWith(&s.twin)
+		}
+	}
+	if err == nil {
+		s.index = built
+	}
+	return err
+}
+
+// indexOf reads one of the segment's files of batches through.
+func (s *segment) indexOf(file *frameFile) (*openIndex, error) {
 	built, batches := newOpenIndex(s.seq, s.first), uint64(0)
-	err := s.data.readThrough(int64(s.bytes), func(content []byte) error {
+	err := file.readThrough(int64(s.bytes), func(content []byte) error {
 		b, err := entry.CompressedBatch(content).Parse()
 		if err != nil {
 			return compat.UnknownShape(err)
@@ -136,17 +164,19 @@ func (s *segment) reindex() error {
 		return nil
 	})
 	if err == nil && batches != s.batches {
-		err = s.data.damage(fmt.Errorf("it has %d of %d batches", batches, s.batches))
+		err = file.damage(fmt.Errorf("it has %d of %d batches", batches, s.batches))
 	}
-	switch {
-	case err == nil:
-		s.index = built
-	case errors.Is(err, database.ErrDamaged):
-		s.lost = err
-	default:
-		return err
+	return built, err
+}
+
+// dropTwin is for a segment whose seal or pruning is durable.
+func (s *segment) dropTwin() error {
+	if !s.hasTwin.Load() {
+		return nil
 	}
-	return nil
+	err := s.twin.remove()
+	s.hasTwin.Store(err != nil)
+	return err
 }
 
 // checkSizes returns the damage that shows without reading. It is for a segment that has just been loaded.

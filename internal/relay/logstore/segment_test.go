@@ -20,7 +20,6 @@ import (
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/order/logtest"
-	"weft.dev/weft/lab/known"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -145,29 +144,6 @@ func TestAFileThatIsMissingShortOrAnothersIsNamedAsDamaged(t *testing.T) {
 			must(t, damaged.Close())
 		}
 	}
-}
-
-// The index of a segment that a crash has left unsealed is built from its batches, and one damaged batch loses all of that index.
-func TestDamageInAnUnsealedSegmentCostsOnlyTheDamagedBatch(t *testing.T) {
-	known.Bug(t, 362).FailsWith("a file is damaged")
-	log, sound := logtest.New(file, 1), vfs.NewCrashableMem()
-	a := open(t, sound, "a", time.Hour)
-	grow(t, log, a, 60)
-	flush(t, a)
-	disk, segments := sound.CrashClone(vfs.CrashCloneCfg{}), filesOf(t, sound, ".seg")
-	path := "a/" + segments[len(segments)-1]
-	info, err := disk.Stat(path)
-	must(t, err)
-	must(t, errors.Join(vfs.LimitedCopy(disk, path, "short", info.Size()-1), disk.Rename("short", path)))
-	damaged := openUntilClosed(t, disk, time.Hour, func(error) {})
-	defer damaged.Close()
-	must(t, damaged.Read(func(v *logstore.View) error {
-		oldest, err := v.Entry(1)
-		if err == nil && len(v.Find(oldest.Hash)) == 0 {
-			t.Error("a transaction in a sound batch is not found")
-		}
-		return err
-	}))
 }
 
 func TestAViewAndACheckpointKeepWhatIsPrunedMeanwhile(t *testing.T) {
