@@ -17,7 +17,7 @@ Left to do:
 4. Somebody who wrote none of it tries to break it on real processes.
 5. The wrong answers of the new features: imports, `trace_` and `ots_`, and the console.
 
-Known weak spots: in `awaitOlderNodes` every node asks all the others, which is not measured on a large network. A request that lies in `submit`'s intake through a pause is not checked against other gateways' refusals, on either line (bug 29).
+A known weak spot: a request that lies in `submit`'s intake through a pause is not checked against other gateways' refusals, on either line (bug 29).
 
 ## Decisions on formats
 
