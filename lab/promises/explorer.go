@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -58,17 +59,16 @@ func (j *judge) judgeFlatTrace(c *Call, frames []*frame) {
 	}), "the replay makes other calls: %v", c)
 }
 
-// judgeProof takes the first proof's word for who signs.
+// judgeProof takes the word of each log's first proof for who signs.
 func (j *judge) judgeProof(c *Call) {
 	var proof proofs.ReceiptProof
 	p := j.places[hashIn(c.param(0))]
 	if !j.right("H10", c.Ended, p != nil && c.found() && json.Unmarshal(c.Result, &proof) == nil, "no proof of a transaction that has run: %v", c) {
 		return
 	}
-	if j.signer == (common.Address{}) {
-		j.signer = proof.Checkpoint.Signer
-	}
-	tx, receipt, err := proofs.Verifier{ChainID: j.ChainID, Signer: j.signer}.Receipt(&proof)
+	log := j.recoveriesBefore(c)
+	j.signers[log] = cmp.Or(j.signers[log], proof.Checkpoint.Signer)
+	tx, receipt, err := proofs.Verifier{ChainID: j.ChainID, Signer: j.signers[log]}.Receipt(&proof)
 	sameLog := func(proved *types.Log, given gjson.Result) bool {
 		return proved.Address == addressIn(given.Get("address")) && bytes.Equal(proved.Data, common.FromHex(given.Get("data").Str)) &&
 			slices.EqualFunc(proved.Topics, given.Get("topics").Array(), func(a common.Hash, b gjson.Result) bool { return a == hashIn(b) })
