@@ -55,7 +55,7 @@ func checkHellos(caller, server hello) error {
 	switch c, s := caller.terms, server.terms; {
 	case !caller.wire.Overlaps(server.wire) && min(caller.wire.Newest, server.wire.Newest) < compat.Version4:
 		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: a release before version 4 works with no later one. "+
-			"To upgrade from it, restart every node on the new binary; no node can go back", caller.wire, server.wire)
+			"To upgrade from it, restart every node on the new binary. docs/upgrades.md has the steps, and says when a node can still go back", caller.wire, server.wire)
 	case !caller.wire.Overlaps(server.wire):
 		return Errorf(Incompatible, "the caller speaks version %v of the wire protocol, and the node version %v: only adjacent releases work together", caller.wire, server.wire)
 	case c.Genesis != s.Genesis && c.Genesis != 0 && s.Genesis != 0:

@@ -252,7 +252,8 @@ func TestTheRefusalOfTheFirstReleaseSaysHowToUpgrade(t *testing.T) {
 	f := start(t)
 	p := f.peer(f.addr)
 	p.Pretend(compat.Span{Oldest: compat.Version1, Newest: compat.Version1}, compat.Rules.Span)
-	if _, err := echo.Call(t.Context(), p, new(blob)); rpc.CodeOf(err) != rpc.Incompatible || !strings.Contains(err.Error(), "restart every node") {
+	if _, err := echo.Call(t.Context(), p, new(blob)); rpc.CodeOf(err) != rpc.Incompatible || !strings.Contains(err.Error(), "restart every node") ||
+		!strings.Contains(err.Error(), "can still go back") { // as one does that has converted nothing
 		t.Errorf("got %v", err)
 	}
 }
