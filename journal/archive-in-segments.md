@@ -133,8 +133,8 @@ The third release kept its index apart from the batches, and did not have this.
 | Write the index's rows to a second file as they come | It is smaller, but a new format, with work for each entry. And the batch stays lost |
 | **Write the unsealed segment twice** | Chosen, and the only one that was built. It needs no new format, and gives the batch back too |
 
-**Fix.** Where the network has only one archive, an unsealed segment has a *mirror*: a second file with the same bytes, which is synced with the first, and deleted once the seal is durable.
-A start that finds the segment damaged puts a whole mirror in its place. If both are damaged, it reports that as before. Other networks write no mirror, since they copy a damaged archive from another relay.
+**Fix.** Where the network has only one archive, an unsealed segment has a *second copy*: a file with the same bytes, which is synced with the first, and deleted once the seal is durable.
+A start that finds the segment damaged puts a whole second copy in its place. If both are damaged, it reports that as before. Other networks write no second copy, since they copy a damaged archive from another relay.
 The lone sequencer writes its batches twice, and needs up to 256 MiB more for each unsealed segment. What that costs in rate was not measured.
 
-**Tests.** `go test ./internal/relay/... -run 'OnlyArchive|Mirror'`. The marked test asked only that sound batches be found. Its replacement demands every answer.
+**Tests.** `go test ./internal/relay/... -run 'OnlyArchive|SecondCopy'`. The marked test asked only that sound batches be found. Its replacement demands every answer.

@@ -33,9 +33,9 @@ type pruning struct {
 func (a *Archive) recoverSegments() error {
 	named := map[string]bool{}
 	for _, s := range a.segments {
-		named[s.data.path], named[s.table.path], named[s.mirror.path] = true, s.indexBytes > 0, s.indexBytes == 0
+		named[s.data.path], named[s.table.path], named[s.secondCopy.path] = true, s.indexBytes > 0, s.indexBytes == 0
 		if s.indexBytes == 0 {
-			s.hasMirror.Store(true)
+			s.hasSecondCopy.Store(true)
 			if err := s.reindex(a.options.Log); err != nil {
 				return err
 			}
@@ -48,19 +48,19 @@ func (a *Archive) recoverSegments() error {
 	names, err := disk.List(a.options.Dir)
 	for _, name := range names {
 		path := disk.PathJoin(a.options.Dir, name)
-		if isOurs := slices.Contains([]string{segmentSuffix, indexSuffix, mirrorSuffix}, filepath.Ext(name)); isOurs && !named[path] && err == nil {
+		if isOurs := slices.Contains([]string{segmentSuffix, indexSuffix, secondCopySuffix}, filepath.Ext(name)); isOurs && !named[path] && err == nil {
 			err = disk.Remove(path)
 		}
 	}
 	return err
 }
 
-// Flush makes all that has been appended survive a crash, and returns its Seq. It then deletes what has been pruned, and the mirrors of sealed segments.
+// Flush makes all that has been appended survive a crash, and returns its Seq. It then deletes what has been pruned, and the second copies of sealed segments.
 // On a full disk it waits for room, or the end of the context.
 func (a *Archive) Flush(ctx context.Context) (uint64, error) {
 	a.mu.RLock()
 	seq, pruned := a.head.Seq, a.prunings
-	sealed := slices.DeleteFunc(slices.Clone(a.segments), func(s *segment) bool { return !s.hasMirror.Load() || s.size().indexBytes == 0 })
+	sealed := slices.DeleteFunc(slices.Clone(a.segments), func(s *segment) bool { return !s.hasSecondCopy.Load() || s.size().indexBytes == 0 })
 	a.mu.RUnlock()
 	if err := a.saver.save(true); err != nil && !database.IsFull(err) { // Pebble would try again for ever
 		return 0, err
@@ -73,8 +73,8 @@ func (a *Archive) Flush(ctx context.Context) (uint64, error) {
 	case <-flushed:
 		a.deleteFiles(pruned)
 		for _, s := range sealed {
-			if err := s.dropMirror(); err != nil {
-				a.options.Log.Warn("can't delete a sealed segment's mirror", "error", err)
+			if err := s.dropSecondCopy(); err != nil {
+				a.options.Log.Warn("can't delete a sealed segment's second copy", "error", err)
 			}
 		}
 		return seq, nil
@@ -92,7 +92,7 @@ func (a *Archive) deleteFiles(durable []*pruning) {
 			return
 		}
 		for _, s := range p.segments {
-			if err := errors.Join(s.data.remove(), s.table.remove(), s.dropMirror()); err != nil {
+			if err := errors.Join(s.data.remove(), s.table.remove(), s.dropSecondCopy()); err != nil {
 				a.options.Log.Warn("can't delete a pruned segment", "error", err)
 				return
 			}
@@ -196,7 +196,7 @@ func (a *Archive) DiskBytes() uint64 {
 	size := database.DiskBytes(a.db)
 	for _, s := range all {
 		e := s.size()
-		if size += e.bytes + e.indexBytes; s.hasMirror.Load() {
+		if size += e.bytes + e.indexBytes; s.hasSecondCopy.Load() {
 			size += e.bytes
 		}
 	}

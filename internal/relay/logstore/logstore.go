@@ -49,7 +49,7 @@ type Options struct {
 	Log       *slog.Logger
 	// GenesisBlock is the cluster file's. The first era is named 0 all the same, since nothing before it has been pruned.
 	GenesisBlock uint64
-	// IsOnlyCopy, if set, reports whether no other archive could replace this one. A segment then has a mirror until it is sealed.
+	// IsOnlyCopy, if set, reports whether no other archive could replace this one. A segment then has a second copy until it is sealed.
 	IsOnlyCopy func() bool
 	// Damaged is told, from any goroutine, that some of the files are damaged. Reads of those parts fail.
 	Damaged func(error)

@@ -45,7 +45,7 @@ type saver struct {
 // An output is a segment whose files may lack bytes, or a sync.
 type output struct {
 	segment       *segment
-	paths         []string   // its own and any mirror's
+	paths         []string   // its own and any second copy's
 	files         []vfs.File // those that have been made
 	saved, synced int64
 }
@@ -65,8 +65,8 @@ func (s *saver) begin(next *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &output{segment: next, paths: []string{next.data.path}}
-	if next.hasMirror.Load() {
-		o.paths = append(o.paths, next.mirror.path)
+	if next.hasSecondCopy.Load() {
+		o.paths = append(o.paths, next.secondCopy.path)
 	}
 	s.outputs = append(s.outputs, o)
 }

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	segmentSuffix = ".seg"
-	indexSuffix   = ".idx"
-	mirrorSuffix  = ".mirror"
+	segmentSuffix    = ".seg"
+	indexSuffix      = ".idx"
+	secondCopySuffix = ".second"
 
 	// A segment ends with its era, or at either of these sizes. They bound the index in memory, and what a start after a crash reads.
 	// Smaller segments would be more places in which to look up a hash or a sender.
@@ -34,10 +34,10 @@ type segment struct {
 	data  frameFile
 	table frameFile // its index, once it is sealed
 	pages *pageCache
-	// mirror has the same bytes as data, and is synced with it, from when the segment begins until its seal is durable. Until then
+	// secondCopy has the same bytes as data, and is synced with it, from when the segment begins until its seal is durable. Until then
 	// only the batches say which hashes and nonces the segment has, so one damaged batch would leave every look-up in doubt.
-	mirror    frameFile
-	hasMirror atomic.Bool // or may have
+	secondCopy    frameFile
+	hasSecondCopy atomic.Bool // or may have
 
 	mu sync.RWMutex
 	extent
@@ -58,9 +58,9 @@ func (a *Archive) newSegment(in era, seq uint64, first entry.Position, salt uint
 	path := disk.PathJoin(a.options.Dir, fmt.Sprintf("batches-%016d", seq))
 	return &segment{
 		era: in, seq: seq, first: first, pages: &a.pages,
-		data:   frameFile{disk: disk, path: path + segmentSuffix, salt: salt},
-		table:  frameFile{disk: disk, path: path + indexSuffix, salt: ^salt},
-		mirror: frameFile{disk: disk, path: path + mirrorSuffix, salt: salt},
+		data:       frameFile{disk: disk, path: path + segmentSuffix, salt: salt},
+		table:      frameFile{disk: disk, path: path + indexSuffix, salt: ^salt},
+		secondCopy: frameFile{disk: disk, path: path + secondCopySuffix, salt: salt},
 	}
 }
 
@@ -131,18 +131,18 @@ func (s *segment) loadIndex() (index, error) {
 	return loaded, nil
 }
 
-// reindex builds the index of a segment that an earlier process did not seal. If its file is damaged, a whole mirror takes that one's place.
+// reindex builds the index of a segment that an earlier process did not seal. If its file is damaged, a whole second copy takes that one's place.
 // Other damage leaves the segment without an index, and is no error.
 func (s *segment) reindex(log *slog.Logger) error {
 	built, err := s.indexOf(&s.data)
 	if errors.Is(err, database.ErrDamaged) {
 		damage := err
-		if built, err = s.indexOf(&s.mirror); errors.Is(err, database.ErrDamaged) {
+		if built, err = s.indexOf(&s.secondCopy); errors.Is(err, database.ErrDamaged) {
 			s.lost = damage
 			return nil
 		} else if err == nil {
-			log.Warn("the archive replaces a damaged segment with its mirror", "damage", damage)
-			err = s.data.replaceWith(&s.mirror)
+			log.Warn("the archive replaces a damaged segment with its second copy", "damage", damage)
+			err = s.data.replaceWith(&s.secondCopy)
 		}
 	}
 	if err == nil {
@@ -169,13 +169,13 @@ func (s *segment) indexOf(file *frameFile) (*openIndex, error) {
 	return built, err
 }
 
-// dropMirror is for a segment whose seal or pruning is durable.
-func (s *segment) dropMirror() error {
-	if !s.hasMirror.Load() {
+// dropSecondCopy is for a segment whose seal or pruning is durable.
+func (s *segment) dropSecondCopy() error {
+	if !s.hasSecondCopy.Load() {
 		return nil
 	}
-	err := s.mirror.remove()
-	s.hasMirror.Store(err != nil)
+	err := s.secondCopy.remove()
+	s.hasSecondCopy.Store(err != nil)
 	return err
 }
 

@@ -106,11 +106,11 @@ func TestPowerMayFailAtAnyWrite(t *testing.T) {
 
 func TestAFileThatIsMissingShortOrAnothersIsNamedAsDamaged(t *testing.T) {
 	log, sound, other := logtest.New(file, 1), vfs.NewCrashableMem(), vfs.NewMem()
-	a, mirror := open(t, sound, "a", time.Hour), open(t, other, "a", time.Hour)
+	a, twin := open(t, sound, "a", time.Hour), open(t, other, "a", time.Hour)
 	grow(t, log, a, 60)
-	must(t, errors.Join(mirror.Write(log.Batches), mirror.SealAll()))
+	must(t, errors.Join(twin.Write(log.Batches), twin.SealAll()))
 	flush(t, a)
-	flush(t, mirror)
+	flush(t, twin)
 	all, indexes := questions(log), filesOf(t, sound, ".idx")
 	want, segments := answers(a, all), filesOf(t, sound, ".seg")
 	equal(t, "the unsealed segments", len(segments)-len(indexes), 1)

@@ -93,7 +93,7 @@ func (a *Archive) addFrames(w *writer, first entry.Position, log []*Batch) {
 	if s := a.open; s == nil || s.era != w.era || s.size().bytes >= segmentBytes || first-s.first >= a.segmentEntries {
 		a.open = a.newSegment(w.era, log[0].Header.Seq, first, rand.Uint64())
 		a.open.index = newOpenIndex(a.open.seq, first)
-		a.open.hasMirror.Store(a.options.IsOnlyCopy != nil && a.options.IsOnlyCopy())
+		a.open.hasSecondCopy.Store(a.options.IsOnlyCopy != nil && a.options.IsOnlyCopy())
 		a.saver.begin(a.open)
 	}
 	for _, b := range log {

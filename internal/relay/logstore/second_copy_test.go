@@ -37,7 +37,7 @@ func TestDamageInAnUnsealedSegmentOfTheOnlyArchiveCostsNothing(t *testing.T) {
 		return errors.Join(vfs.LimitedCopy(disk, path, "short", info.Size()-1), disk.Rename("short", path))
 	}
 	for _, harm := range []func(vfs.FS, string) error{shorten, vfs.FS.Remove} {
-		for _, suffixes := range [][]string{{".seg"}, {".mirror"}, {".seg", ".mirror"}} {
+		for _, suffixes := range [][]string{{".seg"}, {".second"}, {".seg", ".second"}} {
 			disk := sound.CrashClone(vfs.CrashCloneCfg{})
 			for _, suffix := range suffixes {
 				if names := filesOf(t, disk, suffix); len(names) > 0 {
@@ -58,20 +58,20 @@ func TestDamageInAnUnsealedSegmentOfTheOnlyArchiveCostsNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUnsealedSegmentKeepsItsMirror(t *testing.T) {
+func TestOnlyAnUnsealedSegmentKeepsItsSecondCopy(t *testing.T) {
 	for _, retention := range []time.Duration{time.Hour, 2 * time.Second} {
 		log, disk := logtest.New(file, 1), vfs.NewMem()
 		a := openOnlyCopy(t, disk, retention, func(err error) { t.Error(err) })
 		grow(t, log, a, 250)
 		flush(t, a)
-		equal(t, "mirrors", len(filesOf(t, disk, ".mirror")), 1)
+		equal(t, "second copies", len(filesOf(t, disk, ".second")), 1)
 		must(t, a.SealAll())
 		flush(t, a)
-		equal(t, "mirrors after the last seal", len(filesOf(t, disk, ".mirror")), 0)
+		equal(t, "second copies after the last seal", len(filesOf(t, disk, ".second")), 0)
 	}
 }
 
-func TestAMirrorIsWholeWheneverPowerFails(t *testing.T) {
+func TestASecondCopyIsWholeWheneverPowerFails(t *testing.T) {
 	log, memory := logtest.New(file, 1), vfs.NewCrashableMem()
 	disk, crashes := crashAtEachWrite(memory)
 	a := openOnlyCopy(t, disk, time.Hour, func(err error) { t.Error(err) })
