@@ -3,3 +3,70 @@
 ## The question
 The merged build has never run on separate machines, and the earlier runs saved no metrics, so they could not say what had stopped them.
 At full size, where does a transaction's wait go below the ceiling, which stage ends first, and are the machines busy or waiting? One machine can't hold 1,200 hosts at that rate.
+
+## The runs, of `5c315dbf`
+`peak` on 400 groups of three, with 60,000 contracts and a million senders, fsync, TLS and history. 29 virtual machines with 232 cores (AMD EPYC), taken as they came, about 2 ms apart:
+3 sequencers, 3 relays, 9 gateways, a lane, a history node, and 12 machines with 100 hosts each. Their traffic goes through tunnels, which use the same cores.
+Each row is one run, and all 4.1 million receipts were right.
+
+```sh
+scripts/cluster.sh load --workload peak --senders 1000000 --contracts 60000 --seed 2 --after-setup 'sleep 20' --rates 15000,25000,32000,45000 --duration 20s --release
+```
+
+| Seed | Offered | Carried | p50; p99, ms | Through the lane | Held back by the hosts' brake | CPU, µs | Stolen on the median machine; the worst |
+|---|---|---|---|---|---|---|---|
+| 1 | 30,000 | all | 70; 3,345 | 58% | 157,459 times | 2,043 | 1%; 48% |
+| 1 | 42,000 | 25,179, and 1% were refused once | 1,396; 23,376 | 68% | 333,499 | 2,013 | 1%; 28% |
+| 2 | 15,000 | all | 27; 85 | 99% | 0 | 2,974 | 3%; 32% |
+| 2 | 25,000 | all | 35; 149 | 99% | 0 | 2,124 | 3%; 42% |
+| 2 | 32,000 | all | 42; 159 | 99% | 131 | 1,852 | 3%; 30% |
+| 2 | 45,000 | 35,756 | 463; 9,731 | 69% | 219,850 | 1,848 | 2%; 24% |
+
+Seed 1 ran for 25 s a rate, straight after its set-up. Seed 2 ran on the same network, beside a `weft status` of all nodes every three seconds, whose cost is in its figures.
+
+## The table
+At 32,000 tx/s, the highest rate that was carried, unless it says otherwise.
+
+| | Measured | The limit | How the limit is counted |
+|---|---|---|---|
+| Rate | about 35,000 | about 320,000 | A fifth of `peak` is one pool's swaps, in series, and a bare swap takes 13 to 18 µs. The cores alone would allow a million |
+| A typical wait | 42 ms | 7 | Three round trips (witnesses, submission, Raft), a sync, and the runs |
+| The slowest 1% | 159 ms | 7 | The same: no transaction needs more |
+| CPU for each | 1,852 µs | 215 | One signature, the runs that the design needs, and each byte handled once, reasoned from profiles |
+
+So the rate is a ninth of the limit, and the typical wait six times it.
+
+**Phases,** in ms, of the transactions that went through the lane. The percentiles are estimates from buckets that are a factor of two apart.
+
+| Phase | Half | 90% | 99% | The same at 45,000 |
+|---|---|---|---|---|
+| At the gateway: earlier nonces, the brake, the first run and its witnesses | 6.0 | 14 | 44 | **427; 5,003; 13,496** |
+| Credit, the way to the lane, and its prediction | 7.9 | 25 | **109** | 56; 384; 943 |
+| Ordering | **17.6** | 31 | 60 | 54; 112; 127 |
+| Finishing | 1.6 | 8 | 27 | 26; 112; 232 |
+| All | 40 | 85 | 198 | 460; 3,903; 12,586 |
+
+**Machines,** in percent of their cores' time: the mean, and in brackets the worst machine.
+
+| Role | Computing | In the kernel: sending and waking | Waiting for a disk | Stolen | Idle | Its busiest loop |
+|---|---|---|---|---|---|---|
+| Gateways | 19 (20) | 15 (15) | 0 | 8 (22) | 58 (43) | |
+| The lane | 47 | 22 | 0 | 2 | 30 | 47 |
+| Sequencers | 13 (15) | 18 (20) | 4 | 10 (27) | 55 (36) | 23, the rules |
+| Relays | 8 (11) | 16 (18) | 3 | 3 (4) | 70 (64) | |
+| Hosts | 19 (42) | 19 (29) | 1 | 7 (30) | 55 (37) | 32 |
+| History | 23 | 3 | 0 | 0 | 74 | 56 |
+
+**The machines mostly wait, even past the ceiling:** at 45,000 every role but the lane was at least half idle, and the lane 23%. So the cure is in how they coordinate.
+
+## Why the last ones were last
+- **Past the ceiling, they wait for the hosts' brake.** The stablecoin's replicas fell a second behind (`weft status` named group 381), with 2.7 cores at the runner, on machines that they share with 99 others. The brake then stops every gateway, and lets all go at once.
+  A sender whose nonce is held back holds its later ones too: 15,500 of one gateway's 17,172 transactions were waiting for a nonce.
+- **One slow machine is enough.** With seed 1, a machine of hosts lost 48% of its time, and 30,000 tx/s went stop-and-go for twenty seconds. The last five had a p99 of 103 to 179 ms. The set-up's backlog may have had a part in that; we did not record the hosts' lag.
+- **Below the ceiling, they wait for the lane.** Its phase has the longest tail. With seed 2, 99% of the load went through it, where a little over half is usual. That fits a key that every payment reads and none writes, and that stays hot for two minutes after one blame: the share fell in the fourth load, about two minutes after the set-up. We did not look the key up.
+- **Ordering is the largest part of a typical wait,** at 12 to 18 ms against two round trips and a sync. The sequencers' machines spend more time in the kernel than in the program, and lost up to 27%.
+
+A wrong guess: that this build would repeat [the earlier runs](final-runs.md), which had 30,000 tx/s at a p99 of 120 ms and 1,459 µs. Those machines were chosen from 39 by a probe, so the two can't be compared. On one machine the merge lost [little or nothing](the-merge.md).
+
+## What follows
+In this order: the brake and the busiest group, since they end the rate; taking steady calls out of the lane, since it makes the tail; and then the wake-ups, since the kernel takes as much as the programs on all but the lane and history.
