@@ -52,3 +52,35 @@ The test now stops the gateway and asks the lead, fails with the bug, and is tha
 ## What stays out
 The tests of the fence, carriers, the short tail and the faster design's fix of bug 266 went with those parts. So did three tests of [the pacing of a follower that catches up](sequencers-at-100000.md#a-zone-returns).
 That pacing mended a change of leader that was seen once, with six sequencers on crowded cores. It holds back Raft's messages, and has not been tried beside pledges and slow links. So a follower that returns may again get 16 MB at once.
+
+## The old reproducers
+The programs with which earlier releases' bugs were first shown were run against the merged binary, once each, on four shared cores. Some look for words in a command's output, so a pass says less than that of the repository's own test.
+
+| Kind | Passed | The rest |
+|---|---|---|
+| 84 tests of the second release's bugs | 78 | Two need a small disk, and did not run. Four are below |
+| 12 scripts of an operator's slips | 12 | |
+| 4 tests of dropped history | 4 | They had to name the shared store, which a dev network no longer has by itself |
+| 13 hostile clients | 13 | The burst that reads the block and the flood of heavy calls first failed beside two other networks, and passed alone. Idle subscriptions were not tried |
+| 6 inputs from other systems' reports | 6 | |
+| An acknowledged order, the open block, a recovery without a backup, ethers' second payment | 4 | Blocks' sums of gas still differ from go-ethereum's, which is bug 532 |
+
+No failure was a lost fix:
+
+- Bug 453 is open, and listed.
+- Bug 402's looks for words that `weft recover` no longer prints. The position that it wants is kept.
+- One needs a network without history, which `weft init` now refuses.
+- A host's unreadable catalog fails [because of the way that it is injected](bug-435-a-bad-sector-kept-a-node-down.md).
+
+Three of the 78 needed a change first. One parsed the old words too. Two of bug 4's failed because the rig answers a lone sequencer's question by itself, which there is a false word, and passed without that.
+
+**Cancelling.** A transaction waits behind a gap in its nonces, and another with its nonce and ten times the price follows. Each cell is how often of 20 the second one ran, in one run.
+
+| | Third release | Merged |
+|---|---|---|
+| A payment to oneself, at the same gateway | 19 | 20 |
+| Another call, at the same gateway | 0 | 20 |
+| A payment to oneself, at another gateway | 2 | 2 |
+| Another call, at another gateway | 0 | 1 |
+
+A sponsor does not cover a wallet that sends to itself through EIP-7702, and `eth_accounts` is empty. The manual now says both. Wallets' links to `/tx/HASH` still give 404.
