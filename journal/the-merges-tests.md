@@ -29,6 +29,9 @@ The cause was the unit: the leader took a node for alive until a whole block had
 | **The leader tells the silence in milliseconds,** up to the last request of any node | Taken. The reader allows for one heartbeat, now 40 ms and not 50, and for 15 ms and three of its round trips |
 
 So on an idle network a node is taken for dead after 55 to 95 ms. With round trips of 15 ms or more, as under [the load that caused the old rule](bug-364-a-finisher-gave-up-for-good.md), it gets at least the 100 ms that it had.
+**Its cost under saturation is not settled.** We ran `market` flat out on four cores that compilers shared, and a time limit cut each run short before its check. Finishers borrowed 317 and 1,628 entries before the change, and 1,944 and 846 after it.
+The rates were about 5,100 and 5,600 tx/s before, and 4,900 and 3,800 after. So few borrowed entries can hardly explain that, but only quiet cores can tell.
+With this change and the hold, the scenario `carry-on` passed with seed 1 (45 borrowed, no wait over 1.4 s). An earlier run, which shared its cores with two networks under floods, broke L5 with waits of 5.3 s (860 borrowed). That was not traced.
 
 **`TestALeadDoesNotWaitForEverForAnInputOfAHungGroup` passed with its bug planted.** The heavy entry still had its input from the hung group, and the lead still waited.
 But a gateway whose next transaction reads that entry now [borrows it](bug-373-finishers-borrow-entries.md), and needs no host for that. Its settlement then ends the lead's wait too, which is why a later read from the host showed nothing.
