@@ -27,7 +27,7 @@ And the wait would be shorter, not gone. To have the gateway run the entry itsel
 ## The fix: a host says that it is stalled
 A caller can't tell a group that has stopped from one that is busy, but its hosts mostly can. One that is cut off from the log said so already, after 0.15 s. One whose run waited for code, from a disk that hangs or a relay that is out of reach, said nothing.
 
-A host now answers `Stall` at once, with the length of its oldest wait for a piece of code or a stored outcome. It gives 0 while it runs any entry (`host/stalls.go`).
+A host now answers `Stall` at once, with the length of its oldest wait for a piece of code or a stored outcome. It gives 0 while it runs any entry (`host/engine/stalls.go`).
 Whoever has waited 25 ms for an outcome or an input asks that, in one check for all its waits (`peers/stall.go`). If a host has waited for 0.1 s, the next replica is asked. If all that answer have, the group is passed over just as if it were suspected.
 Gateways, lanes and hosts all do so, which meets the review's point about inputs. A busy host is never stalled, so an overloaded group's work does not spread. Only who is asked changes: the outcome is the same computation from the log.
 

@@ -8,7 +8,7 @@ On their return they stayed down for 18 to 92 s, at a retention of 8 s and a rou
 A host asked history for an input only once the relays had pruned its entry. But they spare such a chain whole, so the host followed it to its start, at two round trips a link.
 
 ## Fix
-Before a host recomputes an entry that the relays have only spared, since its block is pruned, and whose inputs the log does not state, it asks history for the outcome (`rescue`, in `host/inputs.go`). That is the answer which it already trusts for a pruned entry.
+Before a host recomputes an entry that the relays have only spared, since its block is pruned, and whose inputs the log does not state, it asks history for the outcome (`rescue`, in `host/engine/inputs.go`). That is the answer which it already trusts for a pruned entry.
 It waits for a second at most, and after a failure goes without history for ten. Entries within the retention are treated as before, so a group that has just stopped makes nobody wait for history.
 
 ## Tests

@@ -8,7 +8,7 @@ A script that waits for that, as the guide says, went on to the disk of the grou
 A host took the end of any relay's log for the end of the log. A relay that is cut off, or is catching up itself, gives that at once.
 
 ## Fix
-Once a host has first reached a relay's end, it asks the sequencers where the log ends, which only a leader with a quorum answers (`confirmEnd`, in `host/ready.go`). It is not ready until it has executed that far.
+Once a host has first reached a relay's end, it asks the sequencers where the log ends, which only a leader with a quorum answers (`confirmEnd`, in `host/engine/ready.go`). It is not ready until it has executed that far.
 So **a host that says that it is ready has all that was saved before it began to follow the log.** That is asked again whenever it begins anew, as on a copied store, and [after a break](bug-257-a-host-ready-after-a-pause.md). Only readiness waits: what the host answers to other nodes is as before.
 
 ## Tests

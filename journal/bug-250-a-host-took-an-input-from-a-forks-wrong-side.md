@@ -8,7 +8,7 @@ A host then came back after the retention, while the group that it needed an inp
 That fix asked history for the outcome of any entry that was older than the retention. But only the blocks that relays have pruned have been compared with history's, as in [bug 224](bug-224-a-wrong-sides-receipts.md), and a fork is just what holds pruning up.
 
 ## Fix
-A relay says with the entries how far it has pruned. **A host asks history only for an entry of a pruned block** (`mayEndLongChain`, in `host/inputs.go`). No clock decides any more.
+A relay says with the entries how far it has pruned. **A host asks history only for an entry of a pruned block** (`mayEndLongChain`, in `host/engine/inputs.go`). No clock decides any more.
 
 ## Tests
 `TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned` fails without the fix, and `TestPruningSparesAStoppedGroupAndALateRelayCopiesThat` has the relay's part. The tester's case gave the right value in two runs of two.

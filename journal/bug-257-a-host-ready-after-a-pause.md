@@ -8,7 +8,7 @@ The disk of the group's other host was replaced on that word. The network had no
 A host asked the leader for the log's end only when it began to follow the log. From then on any relay's word was enough again, however long the host had heard none.
 
 ## Fix
-A host that has not reached a relay's end for 5 s forgets the leader's word, and asks again (`hearEnd`, in `host/ready.go`). An answer to an earlier question does not count.
+A host that has not reached a relay's end for 5 s forgets the leader's word, and asks again (`hearEnd`, in `host/engine/ready.go`). An answer to an earlier question does not count.
 That is checked whenever somebody asks whether it is ready, so a question that waited through the pause gets no old answer (`unconfirmed`).
 
 So **a host that is ready has had the leader's word, and has followed the log since without a break of 5 s.** It may still lag as far as a relay does that is slow but never stops.

@@ -17,7 +17,7 @@ The logs don't time those, but 1,358 in 3.7 s is 2.7 ms each. Two transactions t
 The checker was right, and is unchanged: the read touched no group that was down.
 
 ## Fix
-Once a run has missed the cache of code eight times, the host loads the rest that the entry's witnesses name, 32 pieces at a time for all its runs together (`host/readahead.go`). That ends with the run.
+Once a run has missed the cache of code eight times, the host loads the rest that the entry's witnesses name, 32 pieces at a time for all its runs together (`host/engine/readahead.go`). That ends with the run.
 The run itself still asks for each piece as before, and waits for no other. So no outcome can change.
 
 ## Tests
@@ -80,6 +80,6 @@ The first test fails if a run does not use what was kept. Both passed five times
 
 ## The third fix: events wait only for entries that can emit them
 A read of events waited for all the group's earlier entries. But an entry can emit an event only from an address on which it has a claim to write or to log, or else it is void.
-So the host now waits only for the entries in the range that have such a claim on one of the filter's addresses (`host/logs.go`). The executor and the host use one function for that rule, `Claim.AllowsLogs`.
+So the host now waits only for the entries in the range that have such a claim on one of the filter's addresses (`host/engine/logs.go`). The executor and the host use one function for that rule, `Claim.AllowsLogs`.
 
 `TestEventsDoNotWaitForTheCodeOfAnotherContractsEntry` has lost its mark. It was not tried on real processes. A read still waits for an entry that may emit what it asks for, as it must.

@@ -11,11 +11,11 @@ There were three.
 - A host was ready as soon as it had *heard* the log's end, whether or not it had run anything.
 
 ## Fix
-- `engine.pruned`, in `host/fetch.go`, is the one place for an entry that the relays have pruned. A caller who wants its outcome is told "pruned". Tasks that need it get their settlements, or else its outcome from history.
+- `engine.pruned`, in `host/engine/fetch.go`, is the one place for an entry that the relays have pruned. A caller who wants its outcome is told "pruned". Tasks that need it get their settlements, or else its outcome from history.
   If neither helps, `Graph.Abandon` drops the recomputations that wait for it, and their callers are answered.
 - One of the group's own entries can't be dropped. It tries every way again each second, and the host says `down: its entry at position … lacks an input`.
 - Only a request for a recomputation waits for one. Others get the disk's answer. A task that has its settlement no longer waits for a recomputation either.
-- A host is ready only once it has run the entries up to the end of the log as it first heard it (`host/ready.go`).
+- A host is ready only once it has run the entries up to the end of the log as it first heard it (`host/engine/ready.go`).
 - Each request for entries has a deadline, and an entry that nobody waits for is no longer fetched.
 
 ## Tests

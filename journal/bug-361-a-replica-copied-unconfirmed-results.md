@@ -31,7 +31,7 @@ A tester of [bug 129](bug-129-a-store-that-nobody-had-compared.md) showed the wo
 
 - **A store says how far it is checked, and whose it is** (`store.Checks`). The record is saved with the head, so it travels with a snapshot or a copy by hand. Earlier releases ignore it.
 - **A host abstains** from votes beyond that position, if it has copied any later result. It answers for the checked position, as a replica that is behind does, so no message has changed.
-- **It runs those entries meanwhile,** on a second engine that stores nothing, or has history run those that the relays have pruned (`host/rerun.go`, `host/recheck.go`). If all agree, they are checked. A vote of two other replicas ends that early.
+- **It runs those entries meanwhile,** on a second engine that stores nothing, or has history run those that the relays have pruned (`host/engine/rerun.go`, `host/recheck.go`). If all agree, they are checked. A vote of two other replicas ends that early.
 - **If one differs, it stops answering.** Where the log or history is whole, it sets the copy aside, and takes nothing more from a replica that is not checked beyond that entry. Otherwise it keeps the store, for a vote or the operator.
 - **A restore** runs a snapshot's unchecked results too, since all the group's hosts may come from that one snapshot.
 

@@ -8,7 +8,7 @@ As in [bug 36](bug-36-a-group-that-answers-only-pings.md), only a suspicion ende
 
 ## Fix
 That of bug 36: the wait has a deadline, whatever the group's pings and witnesses say.
-And a host whose store has not moved for ten seconds, while entries wait, is no longer ready, and says so (`host/ready.go`).
+And a host whose store has not moved for ten seconds, while entries wait, is no longer ready, and says so (`host/engine/ready.go`).
 
 ## Tests
 `TestAGroupWhoseDisksHangHoldsUpNobodyElse`, in `lab/cases/disks`, and `TestAnOutcomeThatIsOverdueIsFoundElsewhere`, in `internal/gateway/submit`. `TestAHostThatStandsStillSaysSo`, in `internal/host`.

@@ -9,7 +9,7 @@ A host kept only the last store that it had set aside, whether or not anything h
 
 ## Fix
 Once the next store keeps up with the log, and for an archive host has all of the past, the host puts the file `REPLACED` in `state.aside`. It deletes only a folder with that mark.
-Any other becomes `state.aside-2`, and so on (`host/aside.go`).
+Any other becomes `state.aside-2`, and so on (`host/folders/aside.go`).
 
 ## Tests
 `TestALastStoreThatWasSetAsideOutlivesItsSuccessor`, in `internal/host`, fails without the fix. `TestStoresThatWereReplacedDoNotPileUp` has the other half.

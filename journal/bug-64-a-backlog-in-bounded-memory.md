@@ -10,7 +10,7 @@ A host bounded its backlog by the number of entries. It ran each as soon as it w
 The graph counts the bytes that an entry and its outcome take beyond 8 KiB (`schedule/memory.go`). The number of entries bounds the rest.
 - While outcomes take over 64 MiB, only the task that the store needs next is run, with what it recomputes. So the store always gets on, and frees memory.
 - From half of that on, large outcomes go as soon as they are stored or, if recomputed, used. The disk answers for them.
-- Ready tasks wait in two queues, in log order: 64 light ones and 8 heavy ones are under way at once (`host/queue.go`). That bounds how far a burst overshoots.
+- Ready tasks wait in two queues, in log order: 64 light ones and 8 heavy ones are under way at once (`host/engine/queue.go`). That bounds how far a burst overshoots.
 - A host takes no more entries while its unstored ones take over 64 MiB.
 - Hosts have a goal of 640 MiB for Go's memory. Without it the collector let one burst of garbage reach 820 MB, although 125 MB were live.
 

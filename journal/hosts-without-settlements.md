@@ -11,7 +11,7 @@ Four of the 1,200 hosts were looked at. Each had under 350 entries of its own wa
 With a hundred such hosts on each machine, every group did look down, so the state fed itself.
 
 ## The mend
-None of that work helps while finishers are alive, and a host can't tell a slow finisher from a dead one. So the work is now *bounded*, and nothing depends on telling them apart (`host/thrift.go`).
+None of that work helps while finishers are alive, and a host can't tell a slow finisher from a dead one. So the work is now *bounded*, and nothing depends on telling them apart (`host/engine/thrift.go`).
 
 | Bound | With 24 hosts, for each | With 1,200 |
 |---|---|---|

@@ -62,7 +62,7 @@ Its CPU time is the same within the noise: hosts save a little, and relays pay f
 Slices also still need the runner's word, or a wrong finisher would reach the stores. They would win if a runner's socket were full, but a payment's result is about 125 bytes for each replica.
 
 ### The smaller changes
-`go test ./internal/host -run '^$' -bench BusyGroup -benchtime 400000x` feeds one group payments of a very cheap token. These are single runs, added up, in µs for each entry.
+`go test ./internal/host/... -run '^$' -bench BusyGroup -benchtime 400000x` feeds one group payments of a very cheap token. These are single runs, added up, in µs for each entry.
 
 | Step | The runner's CPU | Its storing loop | Another replica's CPU | Its storing loop |
 |---|---|---|---|---|

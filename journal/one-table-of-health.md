@@ -9,7 +9,7 @@ None of them measured speed, so a leader or a lane with a twentieth of a core ke
 | `peers`: demotion and silence | 1 s, 75 ms, 60 ms for a handshake | `Ask`, `remote.Slots` | [hot chain](hot-chain.md), [cold hosts](cold-hosts.md) | `Ask`, `AnOpenQuestionReaches…` | **In the table** |
 | `peers/suspicion.go`: pings | 50 ms and four fractions of it; 200 ms | outcomes, code, hosts' inputs, searches for events | 158, 179, 194 | `NoOutcomeWaitsForALeadThatIsSuspected`, `NotEveryOutcomeWaits…` | **Deleted** |
 | `peers/hedges.go`: slack | 2 s, 1 s | the two above | | `OneLateAnswerIsNotTakenForOverload` | **In the table** |
-| `peers/stall.go`, and the method `Stall` | 100 ms | outcomes, inputs | 149 | `NoOutcomeWaitsUntilAStalledLead…`, `NoInputWaitsUntil…` | **Deleted.** `host/stalls.go` feeds the host's report |
+| `peers/stall.go`, and the method `Stall` | 100 ms | outcomes, inputs | 149 | `NoOutcomeWaitsUntilAStalledLead…`, `NoInputWaitsUntil…` | **Deleted.** `host/engine/stalls.go` feeds the host's report |
 | `host`: groups that are passed over | 25 ms poll, 1 s, 10 s | inputs | 36, 37 | `AChainOfInputsWaitsOnce…`, `ALeadDoesNotWaitForEver…` | **In the table.** The deadline of 1 s stays |
 | `fetch`: hung groups | 500 ms, and a repeat each 25 ms | outcomes, through `Suspect` | 36, 37 | `AKeyIsNotHeldUpByAWriterWhoseGroup…` | **In the table.** The deadline stays |
 | `order/lane.go`: fitful nodes | 150 ms, 1 s; 300 ms of silence | the lane's name | 244 | `fitful_lane_test.go`, `testdata/lane` | **Replaced by the meter.** Silence stays |

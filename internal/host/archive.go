@@ -71,7 +71,7 @@ func (r *replica) applyHistory(ctx context.Context) error {
 			return err
 		}
 		r.life.adopted.Add(float64(len(page.Results)))
-		r.metrics.stored.Set(float64(page.Through))
+		r.engines.NoteStored(page.Through)
 		if page.Through >= page.Stored {
 			return nil
 		}

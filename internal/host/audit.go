@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"weft.dev/weft/internal/host/schedule"
-	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -42,8 +41,8 @@ func (r *replica) audit(ctx context.Context) error {
 				confirmed = count
 			}
 		}
-		if e := r.engine.Load(); e != nil && round%roundsPerSample == 0 {
-			if shared := e.shared.Swap(nil); shared != nil {
+		if e := r.engines.Running(); e != nil && round%roundsPerSample == 0 {
+			if shared := e.TakeSample(); shared != nil {
 				r.compareOutcome(ctx, shared)
 			}
 		}
@@ -134,36 +133,19 @@ func countVotes[T comparable](own T, others []T) (with, against int) {
 	return counts[own], against
 }
 
-// A sharedOutcome is one that other groups have worked out too.
-type sharedOutcome struct {
-	position entry.Position
-	groups   []entry.Group
-	digest   uint64
-}
-
-// sample notes one of the finished tasks for the audit, unless one is waiting.
-func (e *engine) sample(tasks []*schedule.Task) {
-	if e.shared.Load() != nil {
-		return
-	}
-	if i := slices.IndexFunc(tasks, func(t *schedule.Task) bool { return !t.IsAccepted() && len(t.Entry.Groups) > 1 }); i >= 0 {
-		e.shared.Store(&sharedOutcome{tasks[i].Entry.Position, tasks[i].Entry.Groups, tasks[i].Outcome.Digest})
-	}
-}
-
 // compareOutcome asks one host of another participant and, if it differs, all participants.
-func (r *replica) compareOutcome(ctx context.Context, shared *sharedOutcome) {
+func (r *replica) compareOutcome(ctx context.Context, shared *engine.Sample) {
 	poll := func(hosts ...*peers.Member) (with, against int) {
 		var votes []uint64
 		for _, outcome := range askAll(ctx, hosts, func(ctx context.Context, m *peers.Member) (*entry.Outcome, error) {
-			return protocol.Await.Call(ctx, m.Peer, &protocol.AwaitRequest{Position: shared.position})
+			return protocol.Await.Call(ctx, m.Peer, &protocol.AwaitRequest{Position: shared.Position})
 		}) {
 			votes = append(votes, outcome.Digest)
 		}
 		r.life.compared.Add(float64(len(votes)))
-		return countVotes(shared.digest, votes)
+		return countVotes(shared.Digest, votes)
 	}
-	all := r.env.Network.Others(r.env.Network.Participants(shared.groups))
+	all := r.env.Network.Others(r.env.Network.Participants(shared.Groups))
 	foreign := slices.DeleteFunc(slices.Clone(all), func(m *peers.Member) bool { return m.Group == r.env.Self.Group })
 	if len(foreign) == 0 {
 		return
@@ -173,16 +155,9 @@ func (r *replica) compareOutcome(ctx context.Context, shared *sharedOutcome) {
 	}
 	with, against := poll(all...)
 	r.life.disagreements.Inc()
-	r.env.Log.Error("participants disagree on an outcome", "position", shared.position, "with", with, "against", against)
+	r.env.Log.Error("participants disagree on an outcome", "position", shared.Position, "with", with, "against", against)
 	// Counting only those who answer would let a silent third group turn a tie into a verdict.
 	if 2*against > len(all)+1 {
-		r.store.Condemn(fmt.Errorf("%d hosts agree on another outcome at position %d", against, shared.position))
+		r.store.Condemn(fmt.Errorf("%d hosts agree on another outcome at position %d", against, shared.Position))
 	}
-}
-
-// contradicted raises the alarm. If the fault is this host's, the next audit says so.
-func (h *host) contradicted(c store.Contradiction) {
-	h.life.contradictions.Inc()
-	h.env.Log.Error("an entry ran on another value than the store has",
-		"address", c.Key.Address, "kind", c.Key.Kind, "slot", c.Key.Slot, "found", c.Found, "stored", c.Stored)
 }

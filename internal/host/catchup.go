@@ -89,7 +89,7 @@ func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
 	r.env.Log.Info("copying a replica's snapshot", "position", r.position())
 	defer r.life.showProgress(0, 0, 0)
 	began, size := time.Now(), int64(0)
-	err := snapshot.Fetch(ctx, r.env, sources, r.path(CopyFolder), func(p snapshot.Progress) {
+	err := snapshot.Fetch(ctx, r.env, sources, r.folders.Path(CopyFolder), func(p snapshot.Progress) {
 		size = p.Total
 		r.env.SetNotReady(p.String())
 		r.life.showProgress(p.Total-p.Done, 0, p.Left)
@@ -137,7 +137,7 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 				return err
 			}
 			r.life.adopted.Add(float64(len(page.Results)))
-			r.metrics.stored.Set(float64(page.Through))
+			r.engines.NoteStored(page.Through)
 			if unchecked >= 0 {
 				return errUnchecked
 			}

@@ -22,14 +22,12 @@ func (h *host) checked(_ context.Context, request *protocol.StockRequest) (*prot
 
 // checkedAfter returns where the checked results that follow a position end.
 func (r *replica) checkedAfter(p entry.Position) entry.Position {
-	stored, e := r.position(), r.engine.Load()
+	stored, e := r.position(), r.engines.Running()
 	p = min(max(p, r.store.Checks().Through), stored)
-	if e == nil || e.store != r.store || p < e.settlements.began && !r.hasNoResults(p, e.settlements.began) {
+	if e == nil || !e.Uses(r.store) || p < e.Began() && !r.hasNoResults(p, e.Began()) {
 		return p
 	}
-	e.settlements.mu.Lock()
-	defer e.settlements.mu.Unlock()
-	return min(e.settlements.Confirmed(p), stored)
+	return min(e.Confirmed(p), stored)
 }
 
 func (r *replica) hasNoResults(after, through entry.Position) bool {
@@ -41,10 +39,8 @@ func (r *replica) hasNoResults(after, through entry.Position) bool {
 // noteAgreement takes a position at which another replica has the same tally. The voting lock is held.
 func (r *replica) noteAgreement(at entry.Position) {
 	r.store.NoteChecked(at)
-	if e := r.engine.Load(); e != nil {
-		e.settlements.mu.Lock()
-		defer e.settlements.mu.Unlock()
-		e.settlements.Agreed(at)
+	if e := r.engines.Running(); e != nil {
+		e.Agreed(at)
 	}
 }
 

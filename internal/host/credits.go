@@ -29,7 +29,7 @@ func (r *replica) reportCredits(ctx context.Context) error {
 			pause, due = wait.UntilBeat(creditsEvery), last
 		}
 		// Only a host that follows the log knows that its store is of this log.
-		if credited < due && r.engine.Load() != nil && !r.disputed.Load() {
+		if credited < due && r.engines.Running() != nil && !r.disputed.Load() {
 			var err error
 			if credited, err = r.sendCredits(ctx, due); err != nil && ctx.Err() == nil {
 				r.env.Log.Warn("can't report the teams' credits", "error", err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/host/folders"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -77,11 +78,11 @@ func (r *replica) mend(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.env.Log.Error("the host's store is damaged, so it asks for a replica's", "why", damage)
-		if err := errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.path(mendFolder))); err != nil {
+		if err := errors.Join(snapshot.Withdraw(r.env), r.env.FS.RemoveAll(r.folders.Path(folders.Mend))); err != nil {
 			return err
 		}
 		standIns := r.standIns(ctx, true, r.store.Oldest())
-		err := snapshot.Fetch(ctx, r.env, standIns, r.path(mendFolder), nil)
+		err := snapshot.Fetch(ctx, r.env, standIns, r.folders.Path(folders.Mend), nil)
 		if err == nil {
 			return errMended
 		}
@@ -154,7 +155,7 @@ func (r *replica) canReplaceUnopened(ctx context.Context) bool {
 	for m, stock := range askAll(ctx, r.others(), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{At: entry.Forever})
 	}) {
-		if !stock.Disputed && !stock.Damaged && (!r.env.Self.Archive || m.Archive && stock.Oldest <= r.notedStart()) && r.findLog(ctx, stock.Stored, false) == nil {
+		if !stock.Disputed && !stock.Damaged && (!r.env.Self.Archive || m.Archive && stock.Oldest <= r.folders.NotedStart()) && r.findLog(ctx, stock.Stored, false) == nil {
 			return true
 		}
 	}
@@ -164,11 +165,11 @@ func (r *replica) canReplaceUnopened(ctx context.Context) bool {
 // adoptMended puts the copy in the place of the closed store, and keeps that for an operator to look at.
 func (h *host) adoptMended() error {
 	h.env.SetNotReady("replacing its damaged store with a copy")
-	h.env.Log.Warn("the host replaces its damaged store with a copy", "aside", h.path(AsideFolder))
+	h.env.Log.Warn("the host replaces its damaged store with a copy", "aside", h.folders.Path(AsideFolder))
 	h.life.corrupt.Inc()
 	h.life.copied.Inc()
-	if err := h.move(mendFolder, CopyFolder); err != nil {
+	if err := h.folders.Move(folders.Mend, CopyFolder); err != nil {
 		return err
 	}
-	return h.moveAside()
+	return h.folders.MoveAside()
 }

@@ -5,58 +5,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 
+	"weft.dev/weft/internal/host/folders"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/database"
-	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
-// The folders in a host's own.
+// The folders in a host's own that the operator's tools use too.
 const (
-	// StateFolder is the store in use.
-	StateFolder = ownership.StateStore
-	// CopyFolder is a whole store, which has been read through. It replaces that one at the next start.
-	CopyFolder = "state.copy"
-	// mendFolder is a copy that is made while a damaged store is in use.
-	mendFolder = "state.mend"
-	// AsideFolder is the last store that could not be trusted. Nothing reads it.
-	AsideFolder = "state.aside"
+	StateFolder = folders.State
+	CopyFolder  = folders.Copy
+	AsideFolder = folders.Aside
 )
-
-func (h *host) path(folder string) string { return h.env.FS.PathJoin(h.env.Dir, folder) }
 
 // useStore opens the store and keeps it up to date for as long as it is of use.
 //
 // An empty disk becomes a store at the genesis, which is merely a very old one:
 // like any other, it answers only for the positions that it has.
 func (h *host) useStore(ctx context.Context, copied bool) error {
-	if err := h.move(CopyFolder, StateFolder); err != nil {
+	if err := h.folders.Move(CopyFolder, StateFolder); err != nil {
 		return err
 	}
-	scrubber := database.NewScrubber(h.env.FS, h.path(StateFolder), h.env.Log)
+	scrubber := database.NewScrubber(h.env.FS, h.folders.Path(StateFolder), h.env.Log)
 	if h.damage != nil {
 		scrubber.Report(h.damage)
 		h.damage = nil
 	}
 	if scrubber.Damage() == nil {
-		if err := errors.Join(snapshot.Abandon(h.env, h.path(mendFolder)), h.env.FS.RemoveAll(h.path(mendFolder))); err != nil {
+		if err := errors.Join(snapshot.Abandon(h.env, h.folders.Path(folders.Mend)), h.env.FS.RemoveAll(h.folders.Path(folders.Mend))); err != nil {
 			return err
 		}
 	}
 	damaged := scrubber.Damage() != nil
 	lastTry := h.retrying && damaged
 	h.uncompactable = h.uncompactable && damaged
-	s, err := store.Open(h.env.FS, h.path(StateFolder), store.Options{
+	s, err := store.Open(h.env.FS, h.folders.Path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
-		Contradicted: h.contradicted,
+		Contradicted: h.engines.Contradicted,
 		Unfiltered:   h.retrying || damaged,
 		Uncompacted:  lastTry || h.uncompactable,
 	})
@@ -70,14 +61,14 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	} else if err != nil {
 		return err
 	}
-	r := &replica{host: h, store: s, origin: rand.Uint64(), scrubber: scrubber, copied: copied, alarm: make(signal, 1)}
+	r := &replica{host: h, store: s, origin: rand.Uint64(), scrubber: scrubber, copied: copied, alarm: make(chan struct{}, 1)}
 	if err := r.claim(ctx); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {
 		err = r.begin(ctx)
 	}
-	h.noteStart(s.Oldest())
+	h.folders.NoteStart(s.Oldest())
 	s.NoteKeeper(entry.NodeIDOf(h.env.Self.Name))
 	if err == nil {
 		err = r.run(ctx)
@@ -104,26 +95,11 @@ func Inspect(env *node.Env) error {
 func (h *host) setAside(why error) error {
 	h.misled = true
 	h.env.SetNotReady("rebuilding, because " + why.Error())
-	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.path(AsideFolder))
+	h.env.Log.Error("the host sets its state aside and rebuilds it", "why", why, "folder", h.folders.Path(AsideFolder))
 	if errors.Is(why, store.ErrDiverged) {
 		h.life.diverged.Inc()
 	} else if errors.Is(why, store.ErrCorrupt) {
 		h.life.corrupt.Inc()
 	}
-	return errors.Join(snapshot.Withdraw(h.env), h.moveAside())
-}
-
-// move puts one folder, if it exists, in the place of another.
-func (h *host) move(from, to string) error {
-	disk := h.env.FS
-	if _, err := disk.Stat(h.path(from)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := disk.RemoveAll(h.path(to)); err != nil {
-		return err
-	}
-	if err := disk.Rename(h.path(from), h.path(to)); err != nil {
-		return err
-	}
-	return durable.SyncFolder(disk, h.env.Dir)
+	return errors.Join(snapshot.Withdraw(h.env), h.folders.MoveAside())
 }

@@ -2,6 +2,9 @@
 // entries, stores its own contracts' state, and tells others what it found.
 // One replica at a time runs all entries. The others run only those whose results no settlement has confirmed.
 //
+// Package engine does all that. This package opens the store, brings it to where the log can continue it, compares it
+// with the other replicas', and replaces it if it is damaged or wrong.
+//
 // Its state is a function of the log, so replicas need no agreement among
 // themselves, and nothing is synced for a transaction's sake.
 package host
@@ -13,14 +16,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
-	"weft.dev/weft/internal/host/runner"
+	"weft.dev/weft/internal/host/engine"
+	"weft.dev/weft/internal/host/folders"
 	"weft.dev/weft/internal/host/store"
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -29,26 +30,15 @@ import (
 // A host outlives its replicas, one for each store that it opens. A replica
 // outlives its engines: each runs from where the store ends.
 type host struct {
-	env        *node.Env
-	metrics    *metrics
-	life       *lifeMetrics
-	replica    atomic.Pointer[replica] // nil while no store is open
-	engine     atomic.Pointer[engine]  // nil while there is nothing to answer from
-	sealed     atomic.Uint64           // the position up to which history has the log
-	objections objections
-	rota       rota
-	thrift     *thrift
-	late       signal // an engine that isLate has got entries
-	code       *codecache.Cache
-	busy       struct{ receiving, storing atomic.Int64 } // for how long each serial loop has worked
+	env     *node.Env
+	life    *lifeMetrics
+	folders *folders.Set
+	replica atomic.Pointer[replica] // nil while no store is open
+	engines *engine.Series
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
-	// replacing says that a store has been set aside, and the next has yet to catch up.
-	replacing bool
 	// wrongAt is where a second run has refuted a store that was then set aside.
 	wrongAt entry.Position
-	// differing has a position whose settlement has the same inputs as the host's run, and another result.
-	differing chan entry.Position
 	// damage is what broke a store that is to be opened again.
 	damage error
 	// retrying says that the store has just failed to open, and nothing could replace it.
@@ -59,29 +49,18 @@ type host struct {
 	lacksGenesis bool
 }
 
-func newHost(env *node.Env) *host {
-	h := &host{env: env, metrics: newMetrics(env.Metrics), rota: rota{Rota: runner.NewRota(env.Self.Name)}}
-	h.late, h.code, h.differing = make(signal, 1), codecache.New(codeCacheBytes), make(chan entry.Position, 1)
-	h.thrift = newThrift(len(env.Cluster.WithRole(cluster.Host)))
-	h.life = newLifeMetrics(h)
-	return h
-}
-
 // Run is the host's role.
 func Run(ctx context.Context, env *node.Env) error {
-	h := newHost(env)
-	env.MeasureLoop("receiving", func() time.Duration { return time.Duration(h.busy.receiving.Load()) })
-	env.MeasureLoop("storing", func() time.Duration { return time.Duration(h.busy.storing.Load()) })
-	h.serve()
+	ctx, cancel := context.WithCancel(ctx)
+	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(ctx, env)}
+	h.life = newLifeMetrics(h)
+	h.serveState()
 	env.OnHealth(h.describe)
 	env.ReadyUnless(h.notWhole)
-	env.ReadyUnless(h.lagging)
+	env.ReadyUnless(h.engines.Lagging)
 	snapshot.OnDoubt(env, h.doubtStore)
 	h.reportLargest()
 	h.servePeers()
-	ctx, cancel := context.WithCancel(ctx)
-	h.objections.ctx, h.objections.open = ctx, map[objectionKind]objection{}
-	env.OnHealth(h.objections.describe)
 	var snapshots sync.WaitGroup
 	defer snapshots.Wait()
 	defer cancel()
@@ -95,7 +74,7 @@ func Run(ctx context.Context, env *node.Env) error {
 			}
 		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged), errors.Is(err, errUnconfirmed):
 			if errors.Is(err, store.ErrDiverged) {
-				h.objections.withdraw()
+				h.engines.WithdrawObjections()
 			}
 			if err := h.setAside(err); err != nil {
 				return err
@@ -115,19 +94,6 @@ func Run(ctx context.Context, env *node.Env) error {
 	}
 }
 
-// follow executes the log on top of the store until the context ends or it cannot
-// go on. Once it has returned, nothing more is applied to the store.
-func (h *host) follow(ctx context.Context, s *store.Store) error {
-	stored, _ := s.Position()
-	e := newEngine(ctx, h, s, stored)
-	h.engine.Store(e)
-	defer h.engine.Store(nil)
-	if err := e.run(); ctx.Err() == nil {
-		return err
-	}
-	return nil
-}
-
 // reach notes a batch that covers what is about to be applied to the store.
 func (h *host) reach(s *store.Store, p protocol.Proof) { s.Reach(h.env.Network.Reach(p)) }
 
@@ -136,3 +102,5 @@ func (h *host) describe(health *protocol.HealthReply) {
 		health.Position = r.position()
 	}
 }
+
+func (h *host) notReady() error { return engine.NotReady(h.env) }

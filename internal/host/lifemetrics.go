@@ -10,11 +10,9 @@ import (
 
 // lifeMetrics tell of a host's stores: how they are kept, checked and rebuilt.
 type lifeMetrics struct {
-	corrupt, diverged, copied, adopted      prometheus.Counter
-	compared, disagreements, contradictions prometheus.Counter
-	bytesLeft, positionsLeft, secondsLeft   prometheus.Gauge
-
-	settlementsCompared, settlementsDiffering, settlementsMissed prometheus.Counter
+	corrupt, diverged, copied, adopted    prometheus.Counter
+	compared, disagreements               prometheus.Counter
+	bytesLeft, positionsLeft, secondsLeft prometheus.Gauge
 }
 
 func newLifeMetrics(h *host) *lifeMetrics {
@@ -37,20 +35,15 @@ func newLifeMetrics(h *host) *lifeMetrics {
 	ofReplica("durable", "The position that would survive a power loss.", func(r *replica) uint64 { return uint64(r.store.Durable()) })
 	ofReplica("oldest", "The first position that has not been pruned.", func(r *replica) uint64 { return uint64(r.store.Oldest()) })
 	return &lifeMetrics{
-		corrupt:        counter("corrupt_total", "Stores set aside because the disk had damaged them."),
-		diverged:       counter("diverged_total", "Stores set aside because they were outvoted."),
-		copied:         counter("snapshots_copied_total", "Snapshots copied from other replicas."),
-		adopted:        counter("adopted_total", "Results taken from other replicas to catch up."),
-		compared:       counter("compared_total", "Digests compared with other hosts'."),
-		disagreements:  counter("disagreements_total", "Sampled outcomes on which participants differed. Any is an alarm."),
-		contradictions: counter("contradictions_total", "Inputs that differed from the stored value. Any is an alarm."),
-		bytesLeft:      gauge("rebuild_bytes_left", "What remains to copy of a snapshot."),
-		positionsLeft:  gauge("rebuild_positions_left", "How far ahead the replica is whose results are being applied."),
-		secondsLeft:    gauge("rebuild_seconds_left", "About how long the present step of catching up will take."),
-
-		settlementsCompared:  counter("settlements_compared_total", "Settlements compared with this host's own result."),
-		settlementsDiffering: counter("settlements_differing_total", "Those that differed. Any is an alarm."),
-		settlementsMissed:    counter("settlements_missed_total", "Entries run here whose settlements this host gave up waiting for."),
+		corrupt:       counter("corrupt_total", "Stores set aside because the disk had damaged them."),
+		diverged:      counter("diverged_total", "Stores set aside because they were outvoted."),
+		copied:        counter("snapshots_copied_total", "Snapshots copied from other replicas."),
+		adopted:       counter("adopted_total", "Results taken from other replicas to catch up."),
+		compared:      counter("compared_total", "Digests compared with other hosts'."),
+		disagreements: counter("disagreements_total", "Sampled outcomes on which participants differed. Any is an alarm."),
+		bytesLeft:     gauge("rebuild_bytes_left", "What remains to copy of a snapshot."),
+		positionsLeft: gauge("rebuild_positions_left", "How far ahead the replica is whose results are being applied."),
+		secondsLeft:   gauge("rebuild_seconds_left", "About how long the present step of catching up will take."),
 	}
 }
 

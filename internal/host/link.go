@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
@@ -27,7 +28,7 @@ func (r *replica) link(ctx context.Context) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, replayTimeout)
 	defer cancel()
-	reply, _, err := peers.AskLog(asking, r.env.Network, protocol.CompareBatch, &proof, busyPatience)
+	reply, _, err := peers.AskLog(asking, r.env.Network, protocol.CompareBatch, &proof, engine.BusyPatience)
 	switch {
 	case err == nil && reply.OtherSide: // it stays, since it may be the log that has gone back
 		r.env.Withdraw(protocol.TopicStoreSide)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -37,7 +38,7 @@ func (r *replica) claim(ctx context.Context) error {
 	defer r.env.Withdraw(protocol.TopicStoreOwner)
 	question := node.Question{
 		Topic:   protocol.TopicStoreOwner,
-		Unknown: fmt.Sprintf("whether %s, which has no marks and ends at position %d, is of group %d in this log", r.path(StateFolder), r.position(), r.env.Self.Group),
+		Unknown: fmt.Sprintf("whether %s, which has no marks and ends at position %d, is of group %d in this log", r.folders.Path(StateFolder), r.position(), r.env.Self.Group),
 		Risk:    "the group gives wrong receipts",
 		Instead: "start its replicas and history, or use weft restore",
 	}
@@ -85,7 +86,7 @@ func (r *replica) matchesReplica(ctx context.Context) bool {
 func (r *replica) checkLog(ctx context.Context) error {
 	roster, _ := r.env.Roster()
 	reached, end := r.store.Reached(), r.position()
-	notOwn := ownership.NotOwn(r.path(StateFolder), "log", fmt.Sprintf("%016x", reached.Log), fmt.Sprintf("%016x", roster.Log))
+	notOwn := ownership.NotOwn(r.folders.Path(StateFolder), "log", fmt.Sprintf("%016x", reached.Log), fmt.Sprintf("%016x", roster.Log))
 	wasReplayedOnto := end > reached.Position // by a restore
 	switch {
 	case reached.Log == 0 || reached.Log == roster.Log:
@@ -135,7 +136,7 @@ func (r *replica) checkGroup(ctx context.Context) error {
 		if !hasMoved && !isMoving {
 			return r.expectGroup(placed.GroupOf(k.Address))
 		}
-		hostsAll = hostsAll && !isMoving && r.checkHosted(placed, k.Address, end) == nil
+		hostsAll = hostsAll && !isMoving && engine.CheckHosted(r.env.Self.Group, placed, k.Address, end) == nil
 	}
 	if hostsAll {
 		return nil
@@ -148,7 +149,7 @@ func (r *replica) checkGroup(ctx context.Context) error {
 
 func (r *replica) expectGroup(g entry.Group) error {
 	if g != r.env.Self.Group {
-		return ownership.NotOwn(r.path(StateFolder), "group", g, r.env.Self.Group)
+		return ownership.NotOwn(r.folders.Path(StateFolder), "group", g, r.env.Self.Group)
 	}
 	return nil
 }
@@ -156,7 +157,7 @@ func (r *replica) expectGroup(g entry.Group) error {
 // checkLastEntry confirms a store whose last result is of this group's last entry, and of no other group's. One without any result must have no key.
 func (r *replica) checkLastEntry(ctx context.Context) error {
 	own, last := r.env.Self.Group, r.store.LastResult()
-	notOwn := ownership.NotOwn(r.path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
+	notOwn := ownership.NotOwn(r.folders.Path(StateFolder), "group", fmt.Sprintf("one whose last entry is at position %d", last), own)
 	setsKey := func(c entry.Change) bool { return c.After != common.Hash{} }
 	if last == 0 && slices.ContainsFunc(r.env.Cluster.GenesisOutcome(own).Changes, setsKey) {
 		return notOwn

@@ -46,13 +46,13 @@ func (h *host) stock(ctx context.Context, request *protocol.StockRequest) (_ *pr
 }
 
 func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
-	r, e := h.replica.Load(), h.engine.Load()
+	r, e := h.replica.Load(), h.engines.Running()
 	switch {
 	case r.isOnTrial(ctx):
 	case r == nil || r.disputed.Load() || request.Last != 0 && e == nil:
 		return nil, h.notReady()
 	case request.Last != 0:
-		if err := e.stored(ctx, request.Last); err != nil {
+		if err := e.AwaitStored(ctx, request.Last); err != nil {
 			return nil, err
 		}
 	}

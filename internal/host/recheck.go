@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sort"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
@@ -32,9 +33,9 @@ func (r *replica) recheckNewest(ctx context.Context) {
 }
 
 func (r *replica) recheckBriefly(ctx context.Context, after, last entry.Position) {
-	ctx, cancel := context.WithTimeout(ctx, stillAfter)
+	ctx, cancel := context.WithTimeout(ctx, engine.StillAfter)
 	defer cancel()
-	_, err := r.rerun(ctx, after, last)
+	_, err := r.engines.Rerun(ctx, r.store, after, last)
 	r.heed(err)
 }
 
@@ -42,7 +43,7 @@ func (r *replica) recheckBriefly(ctx context.Context, after, last entry.Position
 func (r *replica) recheckDiffering(ctx context.Context) error {
 	for {
 		select {
-		case p := <-r.differing:
+		case p := <-r.engines.Differing():
 			if p > r.store.Checks().Through && p <= r.position() {
 				r.recheckBriefly(ctx, p-1, p)
 			}
@@ -97,7 +98,7 @@ func (r *replica) recheckSome(ctx context.Context, after, last entry.Position) (
 		}
 		cancel()
 	}()
-	same, err := r.rerun(ctx, after, last)
+	same, err := r.engines.Rerun(ctx, r.store, after, last)
 	if same > after || rpc.CodeOf(err) != rpc.Pruned {
 		return same, err
 	}
@@ -106,7 +107,7 @@ func (r *replica) recheckSome(ctx context.Context, after, last entry.Position) (
 	switch {
 	case err == nil:
 		through := min(last, page.Through)
-		if err := r.match(page.Results, after, through); err != nil {
+		if err := engine.Match(r.store, page.Results, after, through); err != nil {
 			return after, err
 		}
 		return through, nil
@@ -123,7 +124,7 @@ func firstBetween(first, last entry.Position, test func(entry.Position) bool) en
 
 // heed has the host stop answering if a second run has failed with a refutation.
 func (r *replica) heed(err error) {
-	if p, isRefuted := errors.AsType[refutation](err); isRefuted {
+	if p, isRefuted := errors.AsType[engine.Refutation](err); isRefuted {
 		r.voting.Lock()
 		defer r.voting.Unlock()
 		if entry.Position(p) > r.store.Checks().Through {

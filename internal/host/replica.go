@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -43,6 +44,13 @@ var (
 
 // A replica is a host with one open store. It takes the quickest way to the
 // log's end that is open, and from there follows the log. docs/recovery.md tells the ways.
+//
+// Whichever way it rejoins, these hold:
+//   - The store is always the result of a prefix of the log: results are appended in order, and a snapshot replaces it only once that is whole.
+//   - No engine runs on the store, and so no client reads it, until it is known to be this group's (claim) and of this log (link).
+//   - Results come from a peer only if its tally equals the store's where both have one, and it is not disputed.
+//   - No engine runs while the replica is disputed.
+//   - A store that may be its group's last is given up only once something else can rebuild it.
 type replica struct {
 	*host
 	store    *store.Store
@@ -51,11 +59,11 @@ type replica struct {
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	linked   bool // see link
 	disputed atomic.Bool
-	stranded atomic.Bool                // when last asked, the log did not reach back to the store
-	lent     atomic.Bool                // results have gone to someone who needs more
-	outrun   atomic.Bool                // the last engine did not gain on the log
-	refuted  atomic.Pointer[refutation] // why it is disputed, unless by a tie
-	alarm    signal                     // follows each setting of disputed
+	stranded atomic.Bool                       // when last asked, the log did not reach back to the store
+	lent     atomic.Bool                       // results have gone to someone who needs more
+	outrun   atomic.Bool                       // the last engine did not gain on the log
+	refuted  atomic.Pointer[engine.Refutation] // why it is disputed, unless by a tie
+	alarm    chan struct{}                     // follows each setting of disputed
 	voting   wait.Mutex
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
@@ -131,7 +139,7 @@ func (r *replica) advance(ctx context.Context) error {
 		err = r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)
-		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, errRunnerDiffers) {
+		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, engine.ErrRunnerDiffers) {
 			return err
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
@@ -144,7 +152,7 @@ func (r *replica) advance(ctx context.Context) error {
 func (r *replica) dispute(at entry.Position) {
 	if !r.disputed.Swap(true) {
 		r.env.Log.Error("the host stops answering", "why", r.whyDisputed(), "position", at)
-		r.alarm.raise()
+		wait.Signal(r.alarm)
 	}
 }
 
@@ -160,7 +168,7 @@ func (r *replica) findLog(ctx context.Context, after entry.Position, fromGenesis
 	ctx, cancel := context.WithTimeout(ctx, 2*watchEvery)
 	defer cancel()
 	request := &protocol.FollowRequest{Group: r.env.Self.Group, After: after, Need: max(after, 1), FromGenesis: fromGenesis}
-	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, busyPatience)
+	_, err := peers.Ask(ctx, r.env.Network.Relays(), protocol.Follow, request, engine.BusyPatience)
 	return err
 }
 
@@ -189,7 +197,7 @@ func (r *replica) bridge(ctx context.Context, pruned bool) error {
 // followUntilBehind runs an engine until it fails or the peers' results are the better way.
 func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return r.follow(ctx, r.store) })
+	tasks.Go(func() error { return r.engines.Follow(ctx, r.store) })
 	tasks.Go(func() error { return r.watch(ctx) })
 	tasks.Go(func() error {
 		for !r.disputed.Load() {
@@ -210,11 +218,11 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 func (r *replica) watchReturns(ctx context.Context) error {
 	for pause := watchEvery; wait.For(ctx, pause); pause = watchEvery / 4 {
 		select {
-		case <-r.late:
+		case <-r.engines.Late():
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if e := r.engine.Load(); e == nil || !e.isLate() {
+		if e := r.engines.Running(); e == nil || !e.IsLate() {
 			continue
 		}
 		if r.canCopy(ctx, func(p peer) bool { return p.Results > r.store.Count()+worthCopying }) {
@@ -225,17 +233,17 @@ func (r *replica) watchReturns(ctx context.Context) error {
 }
 
 func (r *replica) watch(ctx context.Context) error {
-	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.path(CopyFolder)) })
+	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.folders.Path(CopyFolder)) })
 	var due entry.Position // the engine's at the previous look
 	var lag entry.Position // behind that
 	var losing int         // the looks since the lag last shrank
 	var lagging int        // and since there was none
 	for range wait.Every(ctx, watchEvery) {
-		e := r.engine.Load()
+		e := r.engines.Running()
 		if e == nil {
 			continue
 		}
-		if e.current() {
+		if e.IsCurrent() {
 			if err := tidy(); err != nil {
 				return err
 			}
@@ -248,10 +256,10 @@ func (r *replica) watch(ctx context.Context) error {
 		if lagging++; lag == 0 {
 			lagging = 0
 		}
-		if lag == 0 && due > e.settlements.began {
+		if lag == 0 && due > e.Began() {
 			r.mayLagFor = 0
-			if e.current() {
-				r.noteReplaced()
+			if e.IsCurrent() {
+				r.folders.NoteReplaced(r.store.Oldest())
 			}
 		}
 		// A peer that is no further is slow for the same reason, and of no help.
@@ -260,7 +268,7 @@ func (r *replica) watch(ctx context.Context) error {
 			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
-		due = e.due()
+		due = e.Due()
 	}
 	return ctx.Err()
 }

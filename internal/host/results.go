@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 const (
@@ -39,21 +40,11 @@ func fetchResults(ctx context.Context, peer *rpc.Peer, after entry.Position, pag
 		}
 		end := page.Stored
 		after = page.Through
-		if !send(ctx, pages, page) { // from here on the page is the receiver's, who may cut it short
+		if !wait.Send(ctx, pages, page) { // from here on the page is the receiver's, who may cut it short
 			return ctx.Err()
 		}
 		if after >= end {
 			return nil
 		}
-	}
-}
-
-// send reports whether the value was taken before the context ended.
-func send[T any](ctx context.Context, to chan<- T, value T) bool {
-	select {
-	case to <- value:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

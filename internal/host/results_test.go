@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -50,6 +51,7 @@ func TestPagesOfResultsComeInOrderWithTheirCodeAndWithoutGaps(t *testing.T) {
 			}
 			c := nodetest.New(t, cluster.Shape{})
 			h := &host{env: c.Start("host-0-0", func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil })}
+			h.engines = new(engine.Series)
 			h.replica.Store(&replica{host: h, store: s})
 			protocol.Outcomes.Handle(h.env.Server, func(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
 				if err := grow(min(atFirst+request.After, atLast)); err != nil {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -25,7 +26,7 @@ const (
 )
 
 func (r *replica) sync(ctx context.Context) error {
-	every := min(syncRound, max(r.env.Cluster.Retention()/4/quietSyncRounds, storeEvery))
+	every := min(syncRound, max(r.env.Cluster.Retention()/4/quietSyncRounds, engine.StoreEvery))
 	synced := r.store.Count()
 	seen := synced
 	// Hosts that start together would otherwise all sync together.
@@ -65,7 +66,7 @@ func (r *replica) prune(ctx context.Context) error {
 	}
 	retention := r.env.Cluster.Retention()
 	milestones := r.oldMilestones()
-	every := max(retention/prunesPerRetention, storeEvery)
+	every := max(retention/prunesPerRetention, engine.StoreEvery)
 	var neededAt time.Time
 	for wait.For(ctx, every) {
 		milestones = append(milestones, milestone{r.position(), time.Now()})
@@ -78,12 +79,12 @@ func (r *replica) prune(ctx context.Context) error {
 			continue
 		}
 		var before entry.Position
-		sealed := r.sealed.Swap(0) // history's claim is used once, and then a relay has to renew it
+		sealed := r.engines.TakeSealed() // history's claim is used once, and then a relay has to renew it
 		for len(milestones) > 0 && time.Since(milestones[0].at) > retention && uint64(milestones[0].position) <= sealed {
 			before, milestones = milestones[0].position, milestones[1:]
 		}
 		// A host that stands still may be needed as it is: for a vote, or as the last copy.
-		if r.engine.Load() == nil {
+		if r.engines.Running() == nil {
 			continue
 		}
 		if err := r.store.Prune(before); err != nil {

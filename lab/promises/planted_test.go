@@ -45,8 +45,8 @@ var planted = []plantedBug{
 	{"a time-out is a refusal", "P4", "", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", "P5", "lone-entry", []edit{
-		{"host/inputs.go", "if e.env.Network.IsDown(g) {", "if false {"},
-		{"host/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
+		{"host/engine/inputs.go", "if e.env.Network.IsDown(g) {", "if false {"},
+		{"host/engine/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
 	{"a contract that is entered again misses its own write", "P6", "", []edit{
 		{"evm/world.go", "	sender      common.Address", "	sender, callee common.Address"},
 		{"evm/statedb.go", "w.mark(*to, warm)", "w.mark(*to, warm); w.callee = *to"},
@@ -58,8 +58,8 @@ var planted = []plantedBug{
 		{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"},
 		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
-		{"host/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.current() {"},
-		{"host/serve.go", "if !e.follower.placed {", "if false {"},
+		{"host/engine/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.IsCurrent() {"},
+		{"host/engine/serve.go", "if !e.follower.placed {", "if false {"},
 		{"platform/roster/lease.go", "k.lease.left() > 0:", "true:"}, // which would stop a host that is cut off, too
 		{"host/replica.go", "err = r.link(ctx)", "_ = r.link"},       // and so would this
 		{"host/schedule/versions.go", "if p > g.watermark {", "if p > g.watermark && newest {"}}},

@@ -97,6 +97,13 @@ type waiter struct {
 const previousAttempt = -1
 
 // A Graph is one host's unfinished and recent work. It is not safe for concurrent use.
+//
+// Invariants:
+//   - own has exactly the group's entries after the store's end and up to the watermark, in log order. The watermark never falls.
+//   - A task waits only for earlier positions, so the first unfinished task can always be finished.
+//   - A task's missing is the number of its waiters in all slots. It is ready only at 0, and its inputs then stay fixed until Finish.
+//   - own[:executed] all have outcomes, and ran on what their writers here have left. They never change again, and only they are stored.
+//   - A result of the runner is taken only if all earlier results equal the runner's, as the lineage shows.
 type Graph struct {
 	group     entry.Group
 	watermark entry.Position

@@ -97,6 +97,9 @@ func (g *Graph) Unstored(first, last entry.Position) []*Task {
 // Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
 // They keep their outcomes, but may lose their entries and results.
 func (g *Graph) Stored(n int) {
+	if n > g.executed {
+		panic("schedule: a task is stored that Prefix has not given")
+	}
 	for _, t := range g.own[:n] {
 		g.memory.entries -= t.heldBytes
 		g.memory.prefix -= t.bytes

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"weft.dev/weft/internal/model/entry"
+)
+
+type metrics struct {
+	executed       [entry.Void + 1]prometheus.Counter
+	accepted       prometheus.Counter
+	asked          prometheus.Counter
+	settled        prometheus.Counter
+	fromLead       prometheus.Counter
+	withoutLead    prometheus.Counter
+	recomputed     prometheus.Counter
+	recomputeDepth prometheus.Histogram
+	watermark      prometheus.Gauge
+	stored         prometheus.Gauge
+	backlog        prometheus.Gauge
+
+	contradictions, settlementsCompared, settlementsDiffering, settlementsMissed prometheus.Counter
+}
+
+func newMetrics(f promauto.Factory) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return f.NewCounter(prometheus.CounterOpts{Name: "weft_host_" + name, Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return f.NewGauge(prometheus.GaugeOpts{Name: "weft_host_" + name, Help: help})
+	}
+	executed := f.NewCounterVec(prometheus.CounterOpts{Name: "weft_host_executed_total", Help: "The group's entries run here."}, []string{"verdict"})
+	return &metrics{
+		executed: [...]prometheus.Counter{
+			entry.Committed: executed.WithLabelValues("committed"),
+			entry.Reverted:  executed.WithLabelValues("reverted"),
+			entry.Void:      executed.WithLabelValues("void"),
+		},
+		accepted:    counter("accepted_total", "The group's entries that were not run here, since its runner gave their confirmed results."),
+		asked:       counter("asked_total", "Call results asked of other hosts."),
+		settled:     counter("settled_total", "Entries whose inputs came through the log."),
+		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),
+		withoutLead: counter("without_lead_total", "Entries that looked for their own inputs, because neither the log nor their lead gave them."),
+		recomputed:  counter("recomputed_total", "Entries run here because their participants were suspected to be down."),
+		recomputeDepth: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "weft_host_recompute_depth", Help: "How many recomputed entries lay between each and the one that needed it.",
+			Buckets: prometheus.ExponentialBuckets(1, 4, 7),
+		}),
+		watermark: gauge("watermark", "The position up to which the group's entries have arrived."),
+		stored:    gauge("stored", "The end of the executed prefix in the store."),
+		backlog:   gauge("backlog", "Entries that have arrived and are not yet executed."),
+
+		contradictions:       counter("contradictions_total", "Inputs that differed from the stored value. Any is an alarm."),
+		settlementsCompared:  counter("settlements_compared_total", "Settlements compared with this host's own result."),
+		settlementsDiffering: counter("settlements_differing_total", "Those that differed. Any is an alarm."),
+		settlementsMissed:    counter("settlements_missed_total", "Entries run here whose settlements this host gave up waiting for."),
+	}
+}

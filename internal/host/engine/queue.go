@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"container/heap"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/loop"
+	"weft.dev/weft/internal/platform/wait"
+)
+
+// A light run leaves at most about 1 MB, and a heavy one 5 MB. So these bound how far outcomes overshoot their limit.
+const (
+	lightAtOnce = 64
+	heavyAtOnce = 8
+)
+
+// A runQueue holds ready tasks until there is room for their outcomes. Light and heavy ones have one each, so that light ones pass.
+type runQueue struct {
+	waiting taskHeap
+	running int          // handed out, and not finished
+	ranAt   atomic.Int64 // the loop.Now at which a run of the group's own entries last ended. It needs no lock
+}
+
+func (q *runQueue) take(tasks []*schedule.Task, atOnce int, through entry.Position) []*schedule.Task {
+	for ; q.running < atOnce && len(q.waiting) > 0 && q.waiting[0].Position <= through; q.running++ {
+		tasks = append(tasks, heap.Pop(&q.waiting).(*schedule.Task))
+	}
+	return tasks
+}
+
+func (e *Engine) queueOf(t *schedule.Task) *runQueue {
+	if heavy(t) {
+		return &e.heavyRuns
+	}
+	return &e.lightRuns
+}
+
+// takeReady returns the tasks to run now, in the buffer. The caller must pass each to finish. The lock is held.
+func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
+	prefix, executed := e.graph.Prefix()
+	e.executed.Store(uint64(executed))
+	buffer = e.graph.Ready(buffer[:0])
+	for _, t := range buffer {
+		heap.Push(&e.queueOf(t).waiting, t)
+	}
+	clear(buffer)
+	unfinished := e.lightRuns.running + len(e.lightRuns.waiting)
+	e.isCrowded.Store(unfinished >= 2*tasksAtOnce)
+	// A small batch is stored once, when its last run has ended.
+	isAmidBatch := unfinished > 0 && len(prefix) < 8*fewEntries
+	if executed != e.announced && !isAmidBatch || e.graph.Diverged() != 0 {
+		e.announced = executed
+		wait.Signal(e.unstored)
+	}
+	through := e.graph.Runnable()
+	if through != entry.Forever {
+		wait.Signal(e.unstored)
+		wait.Signal(e.storeNow)
+	}
+	return e.heavyRuns.take(e.lightRuns.take(buffer[:0], lightAtOnce, through), heavyAtOnce, through)
+}
+
+// progress lets gateways tell a group that lags from one that is down.
+func (e *Engine) progress() *protocol.ProgressReply {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if runner := e.sharing.progress.Load(); runner != nil && e.sharing.following.Load() && e.IsCurrent() {
+		own := *runner
+		own.Light, own.Heavy = e.lightRuns.begun(runner.Light), e.heavyRuns.begun(runner.Heavy)
+		return &own
+	}
+	taken := e.graph.Watermark()
+	if e.IsCurrent() && taken >= entry.Position(e.follower.last.Load()) {
+		taken = entry.Forever
+	}
+	return &protocol.ProgressReply{
+		Taken: taken,
+		Light: e.lightRuns.begun(taken), LightAgoMs: e.lightRuns.ranAgoMs(),
+		Heavy: e.heavyRuns.begun(taken), HeavyAgoMs: e.heavyRuns.ranAgoMs(),
+	}
+}
+
+func (q *runQueue) ranAgoMs() int64 {
+	if at := time.Duration(q.ranAt.Load()); at != 0 {
+		return max((loop.Now() - at).Milliseconds(), 1)
+	}
+	return 0
+}
+
+// begun returns the position before the first task that waits, or else the one up to which tasks have been taken in.
+func (q *runQueue) begun(taken entry.Position) entry.Position {
+	if len(q.waiting) > 0 {
+		return q.waiting[0].Position - 1
+	}
+	return taken
+}
+
+// finish is called with the lock held.
+func (e *Engine) finish(t *schedule.Task, outcome *entry.Outcome) {
+	e.queueOf(t).running--
+	e.graph.Finish(t, outcome)
+}
+
+// leaveCrashed is finish for a task that has no outcome under this release. Whatever does not need it goes on.
+func (e *Engine) leaveCrashed(t *schedule.Task, crash *evm.Result) {
+	e.env.Log.Error("an entry can't be run", "position", t.Position, "why", crash.Err, "stack", string(crash.Stack))
+	e.stuckAt(t.Position, fmt.Errorf("can't be run: %w", crash.Err))
+	e.change(func() { e.queueOf(t).running-- })
+}
+
+// A taskHeap gives the earliest in the log first.
+type taskHeap []*schedule.Task
+
+func (h taskHeap) Len() int           { return len(h) }
+func (h taskHeap) Less(i, j int) bool { return h[i].Position < h[j].Position }
+func (h taskHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *taskHeap) Push(t any)        { *h = append(*h, t.(*schedule.Task)) }
+
+func (h *taskHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return t
+}

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"context"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+)
+
+// The first entry lacks an input for a while, so nothing can be stored. Those after it are small, and have large outcomes.
+func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
+	if clocktest.Run(t, TestABacklogOfLargeOutcomesTakesBoundedMemory) {
+		return
+	}
+	const entries, outcomeBytes = 1500, 400_000
+	for name, c := range map[string]struct {
+		code *program.Program
+		gas  uint64
+	}{
+		"reverts":      {program.New().Push(outcomeBytes).Op(vm.PUSH0, vm.REVERT), 480_000},
+		"heavy events": {program.New().Push(outcomeBytes).Op(vm.PUSH0, vm.LOG0), 4_000_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			e := idleEngine(ctx, t, nodetest.New(t, cluster.Shape{}))
+			e.loops.Go(e.storeResults)
+			defer e.loops.Wait()
+			defer cancel()
+
+			app, hash := common.Address{1}, crypto.Keccak256Hash(c.code.Bytes())
+			e.code.Add(hash, c.code.Bytes())
+			key, _ := crypto.GenerateKey()
+			signer := types.LatestSignerForChainID(new(big.Int).SetUint64(e.env.Cluster.ChainID))
+			attempt := entry.Attempt{Sender: crypto.PubkeyToAddress(key.PublicKey), Nonce: 1, LogClaim: entry.ClaimLogs([]entry.Log{{Data: make([]byte, outcomeBytes)}}), Claims: entry.Claims{
+				{Key: entry.Key{Address: app, Kind: entry.Code}, Witness: entry.Witness{Value: hash}},
+				{Key: entry.Key{Address: app, Kind: entry.Logs}},
+			}}
+			attempt.Raw, _ = types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: 1, To: &app, Gas: c.gas}).MarshalBinary()
+			first := link(2, 1, 0)
+			e.change(func() {
+				e.graph.Hold(first, message(first))
+				for p := entry.Position(3); p <= entries; p++ {
+					en := &entry.Entry{Place: entry.Place{Position: p, Block: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1}), Rules: compat.Rules.Newest, Groups: []entry.Group{0}}, Attempt: attempt}
+					e.graph.Hold(en, message(en))
+				}
+			})
+			inMemory := func() (bytes int, busy bool) {
+				e.mu.Lock()
+				defer e.mu.Unlock()
+				for p := range entry.Position(entries + 1) {
+					if task := e.graph.Task(p); task != nil && task.Outcome != nil && p > first.Position {
+						if task.Outcome.Verdict == entry.Void {
+							t.Fatal("the test is wrong: an entry is void")
+						}
+						bytes += outcomeBytes
+					}
+				}
+				return bytes, e.lightRuns.running+e.heavyRuns.running > 0
+			}
+			check := func() (busy bool) {
+				bytes, busy := inMemory()
+				if bytes > 2*schedule.MaxOutcomeBytes || ctx.Err() != nil {
+					t.Fatalf("the host holds %d MiB of outcomes: %v", bytes>>20, ctx.Err())
+				}
+				time.Sleep(time.Millisecond)
+				return busy
+			}
+			for check() {
+			}
+			e.change(func() {
+				e.graph.Settle(&entry.Settlement{Position: first.Position, Inputs: first.PackInputs([]common.Hash{{}})})
+			})
+			for stored := entry.Position(0); stored < entries; stored, _ = e.store.Position() {
+				check()
+			}
+		})
+	}
+}
