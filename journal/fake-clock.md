@@ -101,8 +101,8 @@ The last ten runs, of four long tests of `ops/backup`, had not ended when we sto
 **Our mistake:** we had also moved the console's two tests in a browser. They passed only because they skipped without Chromium. Once that was installed they failed or hung, since a browser can't reach a network in memory,
 and they held up a run of CI. They are slow tests on the real clock now. The watch for stalls missed the hang, and we did not trace why. Listeners in memory now get ports above the ephemeral range, so that a real client with such an address meets nobody.
 
-**After [the merge](the-merge.md),** the faster design's 52 tests that run nodes were all on the fake clock. `lab/bench` had slipped past the rigs' check, since its fake gateway was a plain `httptest` server. Its 18 tests are moved too.
-That gateway now takes a millisecond for a send, or a closed loop would never let the clock move. Stalled, those 70 tests passed three times each.
+**After [the merge](the-merge.md),** the faster design's 52 tests that run nodes were all on the fake clock. `lab/bench` had slipped past the rigs' check, since its fake gateway was a plain `httptest` server. Its 17 tests on that gateway are moved too.
+That gateway now takes a millisecond for a send, or a closed loop would never let the clock move. Stalled, the 52 and all 18 of `lab/bench` passed three times each.
 
 ## The race detector crashed on the fake clock
 In the first full run on a quiet machine, one test of `host` ended with a segmentation fault inside the race detector, as the bubble ran a timer.
