@@ -25,19 +25,19 @@ const fewCores, usualCores, manyCores = 2, 4, 8
 // timesItsNodes matches tests that use little CPU, but whose nodes time each other. One node's burst of work must not slow another.
 var timesItsNodes = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlow|DeposedLeadersLongerLog|OneHeavyTransaction|ManyWaitsForOneTransaction`)
 
-// drivesABrowser matches tests whose recorded CPU leaves out that of the browser's own processes.
-var drivesABrowser = regexp.MustCompile(`InABrowser|OnAScreen`)
+// drivesABrowser is the folder whose tests' recorded CPU leaves out that of the browser's own processes.
+const drivesABrowser = "./internal/gateway/console"
 
 // fillsUsualCores matches tests that bound waits under a load which nearly fills four slow cores.
 var fillsUsualCores = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)
 
 // coresFor returns how many cores a test needs. A low average may hide a long burst, so the total counts too.
-func coresFor(name string, c cost) int {
+func coresFor(folder, name string, c cost) int {
 	mostlyWaits := c.cpuSeconds < 0.3*fewCores*c.seconds && c.cpuSeconds <= 15
 	switch {
 	case fillsUsualCores.MatchString(name):
 		return manyCores
-	case mostlyWaits && !timesItsNodes.MatchString(name) && !drivesABrowser.MatchString(name):
+	case mostlyWaits && !timesItsNodes.MatchString(name) && folder != drivesABrowser:
 		return fewCores
 	}
 	return usualCores

@@ -104,7 +104,7 @@ func (s *suite) binary(programs string) string { return filepath.Join(programs, 
 
 func (s *suite) job(programs string, expected cost) *job {
 	expected = cmp.Or(expected, unknownCost)
-	cores := coresFor(s.name(), expected)
+	cores := coresFor(s.folder, s.name(), expected)
 	return &job{cores: cores, seconds: expected.seconds, mostlyWaits: cores == fewCores, run: func(cores []string) []result { return s.run(programs, cores) }}
 }
 
