@@ -165,7 +165,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Tests that failed by chance](flaky-tests.md), and [the later ones](chance-failures.md)
 - [CI failed twice, each time in one test of 275](ci-that-passes-every-time.md)
 - [The faster design](the-faster-design.md), and [merging the laboratory and the manual](merging-the-laboratory.md).
-- [The faster design](the-faster-design.md), which is kept as patches.
 - [Its merge](the-merge.md): what was decided and found.
 - [The merge's tests, read a second time](the-merges-tests.md): three that were weaker, and the old reproducers.
 - [Searching for older nodes](searching-for-older-nodes.md) on a large network.

@@ -1,23 +1,29 @@
 # The merge of the faster design
 
-[The faster design](the-faster-design.md) has been merged with this line, in one three-way merge.
-This page says what was decided and found, and which tests need a second reader. Paths are under `internal/`, unless they begin with `lab/`, `cmd/` or `scripts/`.
+[The faster design](the-faster-design.md), `24a10cf7`, and the third release had both grown from `d9dab741`. One carried nearly twice as much, and the other had about 130 fixes.
+They were joined by one three-way merge, in which 189 files conflicted. This page has what was decided and found, part by part. Paths are under `internal/`, unless they begin with `lab/`, `cmd/` or `scripts/`.
 
-What the faster design did to a file shows in `d9dab741` with the two patches that `48af630c` has of it.
+## How it was checked
 
-## Where it stands
+- [The first full run of CI](full-runs.md) failed in one test, which was [a fault](bugs.md) (554), and on one link. No slow test failed, and the race detector found nothing.
+- [A second reading of the tests](the-merges-tests.md) found three that had become weaker. One had hidden a lost fix.
+- The stored networks of all three releases open, and the one stop has been tried from `48af630c`'s binary.
 
-No conflict is left, and whole networks run. The stored networks of all three releases open, and the one stop has been tried from `48af630c`'s binary. Most packages' tests have passed once, on busy cores and at different commits.
+The parts below say what had been run when each was handed in, which was before those checks.
 
-Left to do:
+## What it carries
 
-1. Done: [a full run of CI](full-runs.md). It has all the tests that the sections below call not run.
-2. Done: [a second reading of the changed tests](the-merges-tests.md).
-3. Three alternating runs against `48af630c`. No rate has been measured since the merge. If it falls short, look first at the relay's sums, the second encoding of shared outcomes, and `checkInputs`.
-4. Somebody who wrote none of it tries to break it on real processes.
-5. The wrong answers of the new features: imports, `trace_` and `ots_`, and the console.
+Three alternating runs of `scripts/versus.sh saturated` on 32 cores, with the merged tree's generator. Every receipt was checked and right.
 
-A known weak spot: a request that lies in `submit`'s intake through a pause is not checked against other gateways' refusals, on either line (bug 29).
+| tx/s | `48af630c` | The merge, `8b1641e8` | Medians' ratio | CPU for each, µs | Void |
+|---|---|---|---|---|---|
+| `hot-pool` | 18,686; 21,090; 20,759 | 31,793; 35,823; 41,126 | 1.73 | 1,192 and 664 | none |
+| `market` | 13,265; 17,047; 17,137 | 26,155; 27,666; 30,609 | 1.62 | 1,447 and 869 | 0.08% and 0.32% |
+| `peak` | 15,719; 16,520; 18,315 | 30,446; 28,259; 32,904 | 1.84 | 1,485 and 811 | 0.06% and 0.55% |
+
+The machine's neighbours grew quieter from run to run, so the first pair's cores waited 113 and 27 s, and the last pair's 6 and 2.
+The last run is within 8% of what the faster design alone had carried on another day: 43,196, 33,042 and 33,379. We had feared the relay's sums, the second encoding of shared outcomes, and `checkInputs`, and did not need to look.
+[On 400 groups](where-the-time-goes.md) it ends near 35,000 tx/s.
 
 ## Decisions on formats
 

@@ -66,7 +66,7 @@ So the rate is a ninth of the limit, and the typical wait six times it.
 - **Below the ceiling, they wait for the lane.** Its phase has the longest tail. With seed 2, 99% of the load went through it, where a little over half is usual. That fits a key that every payment reads and none writes, and that stays hot for two minutes after one blame: the share fell in the fourth load, about two minutes after the set-up. We did not look the key up.
 - **Ordering is the largest part of a typical wait,** at 12 to 18 ms against two round trips and a sync. The sequencers' machines spend more time in the kernel than in the program, and lost up to 27%.
 
-A wrong guess: that this build would repeat [the earlier runs](final-runs.md), which had 30,000 tx/s at a p99 of 120 ms and 1,459 µs. Those machines were chosen from 39 by a probe, so the two can't be compared. On one machine the merge lost [little or nothing](the-merge.md).
+A wrong guess: that this build would repeat [the earlier runs](final-runs.md), which had 30,000 tx/s at a p99 of 120 ms and 1,459 µs. Those machines were chosen from 39 by a probe, so the two can't be compared. On one machine [the merge](the-merge.md) kept most of the gain.
 
 ## What follows
 In this order: the brake and the busiest group, since they end the rate; taking steady calls out of the lane, since it makes the tail; and then the wake-ups, since the kernel takes as much as the programs on all but the lane and history.
