@@ -105,6 +105,9 @@ func (r *Relay) archiveOptions(suffix string, damaged func(error)) logstore.Opti
 		IsOnlyCopy:   func() bool { return len(r.env.Network.Relays()) <= 1 },
 		Damaged:      damaged,
 		Unknown:      r.env.Stop,
+		Converting: func(seq, last uint64) {
+			r.env.SetNotReady(fmt.Sprintf("its relay converts an earlier release's archive: at batch %d of %d", seq, last))
+		},
 	}
 }
 

@@ -21,6 +21,45 @@ func TestAnotherLogsArchiveIsRefusedBeforeItIsConverted(t *testing.T) {
 	if clocktest.Run(t, TestAnotherLogsArchiveIsRefusedBeforeItIsConverted) {
 		return
 	}
+	env, dir := startOnOldArchive(t)
+	files := func() []string {
+		names, err := env.FS.List(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return slices.Sorted(slices.Values(names))
+	}
+	before := files()
+
+	if err := relay.CheckOwner(t.Context(), env, slices.Values[[]uint64](nil)); !errors.Is(err, ownership.ErrNotOwn) {
+		t.Fatalf("the archive is not refused: %v", err)
+	}
+	if after := files(); !slices.Equal(after, before) {
+		t.Errorf("its files were %v, and are now %v", before, after)
+	}
+}
+
+// A large archive takes minutes, in which an operator must be able to tell that the node does not hang.
+func TestANodeSaysHowFarItHasConvertedItsArchive(t *testing.T) {
+	if clocktest.Run(t, TestANodeSaysHowFarItHasConvertedItsArchive) {
+		return
+	}
+	env, _ := startOnOldArchive(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	embedded, err := relay.Embed(ctx, env)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if why := env.NotReady(); !strings.Contains(why, "converts an earlier release's archive: at batch") {
+		t.Errorf("the last that it said is %q", why)
+	}
+	stop()
+	_ = embedded.Wait() // the context's error
+}
+
+// startOnOldArchive returns a node that runs nothing yet, and the folder in which it has the second release's archive of another log.
+func startOnOldArchive(t *testing.T) (*node.Env, string) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -45,17 +84,5 @@ func TestAnotherLogsArchiveIsRefusedBeforeItIsConverted(t *testing.T) {
 		must(err)
 		must(snapshot.WriteFile(env.FS, env.FS.PathJoin(dir, name), func(w io.Writer) error { _, err := io.Copy(w, content); return err }))
 	}
-	files := func() []string {
-		names, err := env.FS.List(dir)
-		must(err)
-		return slices.Sorted(slices.Values(names))
-	}
-	before := files()
-
-	if err := relay.CheckOwner(t.Context(), env, slices.Values[[]uint64](nil)); !errors.Is(err, ownership.ErrNotOwn) {
-		t.Fatalf("the archive is not refused: %v", err)
-	}
-	if after := files(); !slices.Equal(after, before) {
-		t.Errorf("its files were %v, and are now %v", before, after)
-	}
+	return env, dir
 }

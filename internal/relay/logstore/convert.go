@@ -87,6 +87,9 @@ func (a *Archive) migrate() error {
 		}
 		a.options.Log.Info("the relay converts its archive", "era", i+1, "of", len(a.layout.Eras))
 		for a.nextToMigrate() < end {
+			if isOld && a.options.Converting != nil {
+				a.options.Converting(a.nextToMigrate(), a.head.Seq)
+			}
 			if err := a.migratePage(in, a.nextToMigrate(), end); err != nil {
 				return err
 			}

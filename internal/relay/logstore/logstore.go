@@ -55,6 +55,8 @@ type Options struct {
 	Damaged func(error)
 	// Unknown, if set, is told of a record that is intact but of another version: compat.ErrUnknown. Its read fails too.
 	Unknown func(error)
+	// Converting, if set, is told how far Open has got with an earlier release's archive: the next batch, and the last.
+	Converting func(seq, last uint64)
 }
 
 // An Archive is a prefix of the log, less what has been pruned.
