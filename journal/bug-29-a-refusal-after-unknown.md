@@ -142,6 +142,13 @@ With the other tester's script no refused copy ran in 8 tries of each case, wher
 
 For a second after such a gap, sends take a round trip longer. A resend in that second gets "unknown" if another gateway has refused it since the gap began.
 
+## A hole in the intake
+A request waits in `submit`'s intake between its socket and its pool. It was in neither's care there: the pool took it for new after a pause, and other gateways were told that there was no copy, since their questions pass the intake.
+The pool now dates a request from when it was read (`Request.Queued`), and a gateway owns up to every request from then on.
+`TestASendThatLayInTheIntakeThroughAPauseDoesNotRunAfterItsCopyWasRefused` and `TestAGatewayOwnsUpToACopyInItsIntake` fail without that.
+
+The memory of unanswered transactions, like those of signers and of gaps, was bounded for each shard. Those bounds are now for the whole gateway.
+
 ## Left to try
 A reviewer saw that a gateway could ask before it submits any unsent job that is older than 0.5 s, which would cover a cut that has healed. That was worked through, and not built, for lack of time.
 A job would hold its run and its credit with the lane while it asks, so one slow gateway might slow every other's backlog. That has not been measured.

@@ -4,7 +4,7 @@
 With ethers 6 on its defaults, a wallet paid the same amount twice, and awaited each receipt. Both had status 1, and the payee had one payment. ethers keeps a nonce for 250 ms, and Weft's prices never change, so it signed the same bytes. A duplicate got the first answer.
 
 ## The rule
-`eth_sendRawTransaction` gives error 7, "already known", with the hash as its data, if any gateway may have given the receipt before the call began. Any gateway can get a receipt from the hosts once the final attempt is in the log. So the hash needs **proof that this attempt was placed after the request came.** There are two kinds.
+`eth_sendRawTransaction` gives error 7, "already known", with the hash as its data, if any gateway may have given the receipt before the call began. Any gateway can get a receipt from the hosts once the final attempt is in the log. So the hash needs **proof that this attempt was placed after the request came.** There are two kinds. [Bug 549](bug-549-already-known-too-soon.md) later added a question to the gateways, for a send that has neither; the table of answers below is from before it.
 
 1. **The gateway's own attempt** (`novelty`, in `gateway/txpool`). The request was there when the job was submitted or offered, and that was placed. This covers a first send, and costs nothing.
 2. **The log's end** (`logEnd`, in `gateway/ethapi`). Each plain send asks the leader for it, in the call that reads share, and does not wait. A later position is proof. This covers a copy whose transaction another gateway, or an earlier request, takes into the log.

@@ -1,6 +1,6 @@
 # Bug 549: "already known" for what nobody had a receipt of
 
-**Open.** It is the other side of [bug 533](bug-533-a-second-equal-payment.md)'s rule: a gateway that has no proof that a send is new must not give the hash.
+**Fixed while all gateways answer, and open while one does not.** It is the other side of [bug 533](bug-533-a-second-equal-payment.md)'s rule: a gateway that has no proof that a send is new must not give the hash.
 
 ## How it showed
 With 90 senders and 12 kills of the lane, the leader or both, 3 of 37,867 first sends got error 7. Nobody else had their bytes. All three went through the lane, and one needed only the lane's death.
@@ -28,5 +28,26 @@ My first test lost the leader's replies for 300 ms, and passed: the log knows a 
 | Answer "unknown" where there is no proof | A second payment would then be told to fetch the receipt, and be lost as before |
 | Other words, which viem does not match | Other tools match go-ethereum's words to take a resend for a success |
 
+## Fix: ask the gateways, but only without proof
+A send that has neither proof now asks whether any gateway gave the receipt before the send began (`gateway/disclosure`). Bug 533's page turned that down, since a silent gateway can't say and each receipt costs memory.
+Both hold for it as the only proof. As the third it leaves the usual path alone: a receipt costs one write in a table of 8 MiB, and no send that had the hash before waits any longer.
+It is also the only possible proof for a copy that comes after the final position.
+
+- Every receipt is made by `NewReceipt`, which notes its position and the time. A plain send's answer counts as a receipt. Events, blocks and transactions by hash don't.
+- Gateways exchange ages, so no clocks are compared. The question's trip counts against the send.
+- What can't be known counts as given: a silent gateway, a slot that a later position has taken, and all positions from before a gateway's start or the last change of the list of nodes. A gateway that has left the list can't be asked.
+- A second payment hears "already known" at once if this gateway gave the receipt, and otherwise two round trips later.
+
+The judge had demanded "already known" once any client knew of a later position. It now demands that once a client has had this transaction's receipt or hash, which is the promise.
+
+## What is left
+| Case | What would end it |
+|---|---|
+| A copy after the position, while a gateway is silent | Nothing: that gateway may have given the receipt |
+| A first send whose lane or leader fails, while a gateway is silent | The field in each entry, above. It would also have to be in history, where such a send may find its transaction |
+
+One gap is new. A second process under a gateway's name is asked by nobody, so a receipt that only it has given does not stop the hash. It reports itself as not ready.
+
 ## Tests
-`TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost` and `TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition`, in `ops/roles`, are expected to fail. `TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce` shows what is kept.
+In `ops/roles`, `TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost` and `TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition` lost their marks.
+`TestWhatAnotherGatewayHasGivenIsAlreadyKnownWhateverBecomesOfThatGateway` holds the other side. `TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown` is expected to fail, and `TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce` shows what is kept then.

@@ -523,7 +523,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
 | [541](recovery-without-a-backup.md) | Without a backup, the loss of the sequencers' disks was final | fixed |
 | [542](bug-542-a-recovery-lost-old-state.md) | After a drop of history, a recovery lost old state that an archive host had | fixed |
-| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | open: [known issue](../docs/known-issues.md) |
+| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | fixed while all gateways answer; the rest is a [known issue](../docs/known-issues.md) |
 | [550](bug-550-calls-that-named-the-open-block.md) | A call named the open block in a packed result, in a revert, or with a block override | fixed |
 | [543](bug-543-a-recovery-took-any-genesis.md) | A recovery from a store of history alone took any genesis, chain ID or number of groups | fixed |
 | [544](bug-544-a-lost-recovery-kept-the-bucket.md) | Once the folder of a recovery was lost, nothing could be recovered from its bucket | fixed |

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/gateway/console"
+	"weft.dev/weft/internal/gateway/disclosure"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/ethapi"
 	"weft.dev/weft/internal/gateway/ethapi/calls"
@@ -43,6 +44,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	installed.Serve(env.Server)
 	pipeline := submit.New(ctx, env, runner, meter)
 	backend := ethapi.New(env.Cluster, env.Network, runner, pipeline, installed, env.Metrics)
+	backend.Disclosures.Serve(env.Server)
 	engine := calls.Engine{Backend: backend}
 	replayer := traces.Replayer{Engine: engine}
 	api, err := backend.API(calls.Namespaces(engine), traces.Namespaces(replayer), explorer.Namespaces(replayer))
@@ -62,17 +64,18 @@ func Run(ctx context.Context, env *node.Env) error {
 	go env.Network.Hail(ctx)
 	readyWhileHostsAnswer(ctx, env)
 	readyUnlessTwin(ctx, env)
-	go readyOnceLed(ctx, env, meter, installed)
+	go readyOnceLed(ctx, env, meter, installed, backend.Disclosures)
 	server := jsonrpc.NewServer(api, withinDescriptors(env.Cluster.Limits, env.Log), env.Log, env.Metrics)
 	env.BeforeStop(func(ctx context.Context) { server.Drain(ctx, env.Cluster.DrainNotice()) })
 	return server.Serve(ctx, listener)
 }
 
 // readyOnceLed waits for the sequencers, without which a gateway can answer next to nothing.
-func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, installed *filters.Registry) {
+func readyOnceLed(ctx context.Context, env *node.Env, meter *quota.Meter, installed *filters.Registry, disclosures *disclosure.Record) {
 	env.SetNotReady("waiting for a leading sequencer")
 	for ctx.Err() == nil {
-		if _, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
+		if head, err := env.Network.Latest(ctx); err == nil && meter.Loaded() {
+			disclosures.NoteEnd(head)
 			go installed.Announce(ctx)
 			env.SetReady()
 			env.ReadyWhileLed(ctx)

@@ -26,11 +26,14 @@ func isLeftToRun(c *Call) bool { return c.says("will execute") || c.says("is sav
 // mayBeOfThirdRelease reports whether a call's gateway may not have promised S8 and B7, nor a position with a hash.
 func (j *judge) mayBeOfThirdRelease(c *Call) bool { return c.Began < j.ThirdReleaseUntil }
 
-// judgeHash is for a plain send that got the hash. Any gateway may give a receipt once the log has its position.
+// judgeHash is for a plain send that got the hash. No client may have had the receipt, or an answer that stands for it, when it began.
 func (j *judge) judgeHash(c *Call, s *story) {
 	j.right("S1", c.Ended, hashIn(c.answer()) == s.Hash(), "another hash: %v", c)
 	if s.place != nil && !j.mayBeOfThirdRelease(c) {
-		j.right("S8", c.Ended, s.place.position > j.floor(c.Began), "it had run at position %d, and should be already known: %v", s.place.position, c)
+		wasTold := slices.ContainsFunc(s.sends, func(other *Call) bool {
+			return other.Ended < c.Began && isAcknowledged(other) && !j.mayBeOfThirdRelease(other)
+		})
+		j.right("S8", c.Ended, s.doneAt >= c.Began && !wasTold, "a client knew that it had run, so it should be already known: %v", c)
 	}
 }
 

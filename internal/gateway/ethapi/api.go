@@ -20,6 +20,7 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/chain"
+	"weft.dev/weft/internal/gateway/disclosure"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/filters"
 	"weft.dev/weft/internal/gateway/identity"
@@ -43,18 +44,20 @@ type Pipeline interface {
 
 // A Backend is what the namespaces share. They embed it, and their own exported methods are the API. None may have the name of one of its methods.
 type Backend struct {
-	file     *cluster.File
-	ChainID  uint64
-	Limits   cluster.Limits
-	Network  *peers.Network
-	Chain    *chain.Chain
-	Runner   *dryrun.Runner
-	pipeline Pipeline
-	filters  *filters.Registry
-	hub      *subscriptions.Hub
-	large    *share.Turns
-	Work     *share.Work
-	fresh    freshReceipts
+	file    *cluster.File
+	ChainID uint64
+	Limits  cluster.Limits
+	Network *peers.Network
+	Chain   *chain.Chain
+	Runner  *dryrun.Runner
+	// Disclosures must know of every receipt that a client is given: see NewReceipt.
+	Disclosures *disclosure.Record
+	pipeline    Pipeline
+	filters     *filters.Registry
+	hub         *subscriptions.Hub
+	large       *share.Turns
+	Work        *share.Work
+	fresh       freshReceipts
 	// largeReceipts are those of sends. A read may wait for a group during its turn, so they do not share large.
 	largeReceipts *share.Turns
 	LargeOutputs  *share.Turns // likewise
@@ -128,6 +131,7 @@ func New(file *cluster.File, n *peers.Network, runner *dryrun.Runner, pipeline P
 		filters:  installed,
 		large:    share.NewTurns(largeAtOnce),
 
+		Disclosures:   disclosure.New(n),
 		largeReceipts: share.NewTurns(largeReceiptsAtOnce),
 		LargeOutputs:  share.NewTurns(largeAtOnce),
 		listing:       share.NewTurns(1),

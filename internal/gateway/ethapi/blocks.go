@@ -316,7 +316,9 @@ func (b *Backend) ReceiptsOf(ctx context.Context, transactions []protocol.Summar
 		if err != nil {
 			return nil, err
 		}
-		receipts[i].Tx, receipts[i].Place, receipts[i].Outcome = tx, new(summary.Place), outcomes[i]
+		omittedBytes := receipts[i].omittedBytes
+		receipts[i] = b.NewReceipt(tx, new(summary.Place), outcomes[i])
+		receipts[i].omittedBytes = omittedBytes
 	}
 	return receipts, nil
 }

@@ -27,6 +27,12 @@ type Receipt struct {
 	omittedBytes int
 }
 
+// NewReceipt makes every receipt that may reach a client. From now on, the same bytes are "already known".
+func (b *Backend) NewReceipt(tx *evm.Tx, place *entry.Place, outcome *entry.Outcome) Receipt {
+	b.Disclosures.Note(place.Position)
+	return Receipt{Tx: tx, Place: place, Outcome: outcome}
+}
+
 func (r *Receipt) omitLongReason() {
 	if o := r.Outcome; len(o.Output) > limits.ShortReasonBytes { // a revert has no logs
 		r.omittedBytes, r.Outcome = len(o.Output), &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed}

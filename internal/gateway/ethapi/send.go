@@ -46,15 +46,16 @@ const (
 
 // sendRaw is eth_sendRawTransaction.
 //
-// It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that the
-// transaction had not run when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
+// It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that no
+// gateway had given the receipt when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
+// As a rule the proof is that the transaction got its position during the call. Only without that are the other gateways asked.
 func (b *Backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	start := b.askForLogEnd()
+	began, start := time.Now(), b.askForLogEnd()
 	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
@@ -69,14 +70,27 @@ func (b *Backend) sendRaw(ctx context.Context, params []gjson.Result, done func(
 			done(nil, unknownAfter(sendWait, result, err))
 		default:
 			countIfLarge(ctx, result)
-			b.fresh.keep(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}, time.Now())
 			if result.IsNew || start.precedes(result.Place.Position) {
-				done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
-			} else { // in go-ethereum's very words, which clients match on
-				done(nil, &jsonrpc.Error{Code: codeAlreadyKnown, Message: "already known", Data: result.Tx.Hash})
+				b.giveHash(result, true, done)
+				return
 			}
+			b.Disclosures.Ask(result.Place.Position, began, func(isNew bool) { b.giveHash(result, isNew, done) })
 		}
 	})
+}
+
+// giveHash ends a plain send whose transaction has run. Either answer tells its client that, as the receipt would.
+func (b *Backend) giveHash(result txpool.Result, isNew bool, done func(jsonrpc.Result, error)) {
+	b.fresh.keep(b.receiptOf(result), time.Now())
+	if isNew {
+		done(func(reply []byte) []byte { return appendBytes(reply, result.Tx.Hash[:]) }, nil)
+	} else { // in go-ethereum's very words, which clients match on
+		done(nil, &jsonrpc.Error{Code: codeAlreadyKnown, Message: "already known", Data: result.Tx.Hash})
+	}
+}
+
+func (b *Backend) receiptOf(result txpool.Result) Receipt {
+	return b.NewReceipt(result.Tx, &result.Place, result.Outcome)
 }
 
 // A logEnd covers all that was saved when it was asked for. It is the proof for a send that another gateway, or an
@@ -88,6 +102,7 @@ func (b *Backend) askForLogEnd() *logEnd {
 	b.pipeline.GoLatest(func(head *protocol.Head, err error) {
 		if err == nil {
 			end.head.Store(head)
+			b.Disclosures.NoteEnd(head)
 		}
 	})
 	return end
@@ -128,7 +143,7 @@ func (b *Backend) sendRawSync(ctx context.Context, params []gjson.Result, done f
 		case countIfLarge(ctx, result):
 			go b.giveLargeReceipt(ctx, result, done)
 		default:
-			done(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}.AppendJSON, nil)
+			done(b.receiptOf(result).AppendJSON, nil)
 		}
 	})
 }
@@ -176,7 +191,7 @@ func (b *Backend) giveLargeReceipt(ctx context.Context, result txpool.Result, do
 		done(nil, unknown(result, err))
 		return
 	}
-	done(Receipt{Tx: result.Tx, Place: &result.Place, Outcome: result.Outcome}.AppendJSON, nil)
+	done(b.receiptOf(result).AppendJSON, nil)
 }
 
 func isInvalid(err error) bool {

@@ -156,7 +156,7 @@ func (b *Backend) FindReceipt(ctx context.Context, hash common.Hash) (*Receipt, 
 			return nil, err
 		}
 		tx.Delegations = last.Delegations
-		return &Receipt{Tx: tx, Place: &last.Place, Outcome: outcome}, nil
+		return new(b.NewReceipt(tx, &last.Place, outcome)), nil
 	}
 	if last != nil {
 		return nil, nil

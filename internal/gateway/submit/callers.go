@@ -56,7 +56,10 @@ func (p *Pipeline) begin(ctx context.Context, c *call) {
 		c.caller, c.place, from.calls = from, len(from.calls), append(from.calls, c)
 	}
 	c.home.intake.add(c.Client, func() {
+		hash := c.Tx.Hash
+		c.Queued = max(c.home.world.Clock.Now()-c.arrived, 0)
 		c.home.pool.Receive(&c.Request)
+		p.copies.taking.add(hash, -1)
 		share.HandOver(ctx) // the pool counts its transactions itself
 	})
 }

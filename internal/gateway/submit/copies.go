@@ -12,11 +12,11 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
+	"weft.dev/weft/internal/gateway/canvass"
 	"weft.dev/weft/internal/gateway/txpool"
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -26,18 +26,21 @@ const rememberedRefusals = 1 << 16
 // copies keeps a client that has sent the same bytes to two gateways from seeing them refused at one, and run by the other.
 // It only ever answers "unknown" in place of something else, so it can make no answer wrong. It knows nothing of a silent gateway.
 type copies struct {
-	network *peers.Network
+	rounds  canvass.Rounds[copyQuestion] // the limit on sends in flight bounds them
+	others  canvass.Others[protocol.CopiesRequest, protocol.CopiesReply]
 	log     *slog.Logger
 	logging rate.Sometimes
 	refused *lru.Cache[common.Hash, time.Time]
-	// owing has the names of the gateways that have yet to answer a request. They are sent no other, so a silent one holds up only one round.
-	owing sync.Map
 	// Two gateways' questions may cross. So each counts what it is about to take or to refuse before it asks, and one at least hears of the other.
+	// A call is in taking from when it is received until its pool has it.
 	taking, refusing hashCounts
+}
 
-	mu        sync.Mutex
-	questions []copyQuestion // the limit on sends in flight bounds them
-	isAsking  bool
+func (c *copies) init(env *node.Env) {
+	c.rounds.Run, c.rounds.Most = c.settle, limits.PieceBytes/common.HashLength
+	c.others.Network, c.others.Method, c.others.Patience = env.Network, protocol.Copies, txpool.CopiesWait
+	c.log, c.logging.Interval = env.Log, time.Minute
+	c.refused = lru.NewCache[common.Hash, time.Time](rememberedRefusals)
 }
 
 // hashCounts are safe for concurrent use.
@@ -96,12 +99,12 @@ func (p *Pipeline) giveAnswer(c *call) {
 
 // unlessRefusedElsewhere takes a call in, unless it has lain unread during a pause, and its client may have been refused meanwhile.
 func (p *Pipeline) unlessRefusedElsewhere(ctx context.Context, c *call) {
+	p.copies.taking.add(c.Tx.Hash, 1)
 	if c.Unread == 0 {
 		p.begin(ctx, c)
 		return
 	}
 	hash, sentAt := c.Tx.Hash, time.Now().Add(-c.Unread)
-	p.copies.taking.add(hash, 1)
 	p.copies.ask(hash, func(other elsewhere) {
 		if other.refusedAt.After(sentAt) {
 			p.copies.taking.add(hash, -1)
@@ -109,7 +112,6 @@ func (p *Pipeline) unlessRefusedElsewhere(ctx context.Context, c *call) {
 			return
 		}
 		p.begin(ctx, c)
-		c.home.intake.add(c.Client, func() { p.copies.taking.add(hash, -1) }) // which follows the call
 	})
 }
 
@@ -164,77 +166,31 @@ func (c *copies) lastRefusal(hash common.Hash) (time.Time, bool) {
 	return c.refused.Peek(hash)
 }
 
-// ask calls done, which must not block, in the order of the questions. All that come during one round share the next.
-func (c *copies) ask(hash common.Hash, done func(elsewhere)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.questions = append(c.questions, copyQuestion{hash, done}); c.isAsking {
-		return
-	}
-	c.isAsking = true
-	workers.Go(func() {
-		for round := c.nextRound(); len(round) > 0; round = c.nextRound() {
-			known := c.askOthers(round)
-			for _, q := range round {
-				q.done(known[q.hash])
-			}
-		}
-	})
-}
+// ask calls done, which must not block, in the order of the questions.
+func (c *copies) ask(hash common.Hash, done func(elsewhere)) { c.rounds.Add(copyQuestion{hash, done}) }
 
-func (c *copies) nextRound() (round []copyQuestion) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if most := limits.PieceBytes / common.HashLength; len(c.questions) > most {
-		round, c.questions = c.questions[:most], c.questions[most:]
-	} else {
-		round, c.questions = c.questions, nil
-	}
-	c.isAsking = len(round) > 0
-	return round
-}
-
-func (c *copies) askOthers(round []copyQuestion) map[common.Hash]elsewhere {
+func (c *copies) settle(round []copyQuestion) {
 	request := new(protocol.CopiesRequest)
 	for _, q := range round {
 		request.Hashes = append(request.Hashes, q.hash)
 	}
-	others := c.network.Others(c.network.WithRole(cluster.Gateway))
-	replies, asked := make(chan protocol.CopiesReply, len(others)), 0
-	for _, other := range others {
-		if _, owes := c.owing.LoadOrStore(other.Name, true); owes {
-			c.noteSilence()
-			continue
-		}
-		asked++
-		protocol.Copies.Go(other.Peer, request, func(reply *protocol.CopiesReply, err error) {
-			if c.owing.Delete(other.Name); err != nil {
-				c.noteSilence()
-				reply = new(protocol.CopiesReply)
-			}
-			replies <- *reply
-		})
+	replies, isAll := c.others.Ask(request)
+	if !isAll {
+		c.logging.Do(func() { c.log.Info("another gateway has not said whether it has copies of some transactions") })
 	}
-	known, timeout := map[common.Hash]elsewhere{}, time.After(txpool.CopiesWait)
-	for range asked {
-		select {
-		case reply := <-replies:
-			for _, hash := range reply.Held {
-				known[hash] = elsewhere{true, known[hash].refusedAt}
+	known := map[common.Hash]elsewhere{}
+	for _, answer := range replies {
+		reply := answer.Reply
+		for _, hash := range reply.Held {
+			known[hash] = elsewhere{true, known[hash].refusedAt}
+		}
+		for i, hash := range reply.Refused {
+			if at := answer.At.Add(-reply.AgeOf(i)); at.After(known[hash].refusedAt) {
+				known[hash] = elsewhere{known[hash].isHeld, at}
 			}
-			for i, hash := range reply.Refused {
-				if at := time.Now().Add(-reply.AgeOf(i)); at.After(known[hash].refusedAt) {
-					known[hash] = elsewhere{known[hash].isHeld, at}
-				}
-			}
-		case <-timeout:
-			c.noteSilence()
-			return known
 		}
 	}
-	return known
-}
-
-func (c *copies) noteSilence() {
-	c.logging.Do(func() { c.log.Info("another gateway has not said whether it has copies of some transactions") })
+	for _, q := range round {
+		q.done(known[q.hash])
+	}
 }

@@ -2,6 +2,7 @@ package submit_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,9 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
@@ -66,5 +69,43 @@ func TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout(t *testing.T) {
 	p.Receive(share.WithUnread(t.Context(), time.Second), raw, 0, func(txpool.Result, error) {})
 	if hash := crypto.Keccak256Hash(raw); !slices.Contains(ask(hash).Held, hash) {
 		t.Error("it says that it has no copy")
+	}
+}
+
+func TestAGatewayOwnsUpToACopyInItsIntake(t *testing.T) {
+	if clocktest.Run(t, TestAGatewayOwnsUpToACopyInItsIntake) {
+		return
+	}
+	p, ask := startUnanswered(t)
+	raw, resume := call(addressIn(0), nil), make(chan struct{})
+	p.Stall(resume)
+	p.Crowd(identity.Of(t.Context()))
+	p.Receive(t.Context(), raw, 0, func(txpool.Result, error) {})
+	time.AfterFunc(100*time.Millisecond, func() { close(resume) })
+	if hash := crypto.Keccak256Hash(raw); !slices.Contains(ask(hash).Held, hash) {
+		t.Error("it says that it has no copy")
+	}
+}
+
+func TestASendThatLayInTheIntakeThroughAPauseDoesNotRunAfterItsCopyWasRefused(t *testing.T) {
+	if clocktest.Run(t, TestASendThatLayInTheIntakeThroughAPauseDoesNotRunAfterItsCopyWasRefused) {
+		return
+	}
+	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 2})
+	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Host, host.Run)
+	c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
+		protocol.Copies.Handle(env.Server, func(_ context.Context, request *protocol.CopiesRequest) (*protocol.CopiesReply, error) {
+			return &protocol.CopiesReply{Refused: request.Hashes, Ages: []time.Duration{time.Second}}, nil
+		})
+		<-ctx.Done()
+		return nil
+	})
+	p, resume := startGateway(c), make(chan struct{})
+	time.Sleep(5 * time.Second)
+	p.Stall(resume)
+	time.AfterFunc(2*time.Second, func() { close(resume) })
+	if _, err := p.Send(t.Context(), call(addressIn(0), nil)); !errors.Is(err, txpool.ErrRefusedElsewhere) {
+		t.Errorf("the answer is %v", err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -57,8 +56,7 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 	c := cache.New(env.TagSeed, runner.Codes())
 	p := &Pipeline{env: env, stopped: ctx, cache: c, callers: callers{byLeft: map[<-chan struct{}]*caller{}}, grown: make(chan struct{}, 1)}
 	p.stats = newStats(p)
-	p.copies.network, p.copies.refused = env.Network, lru.NewCache[common.Hash, time.Time](rememberedRefusals)
-	p.copies.log, p.copies.logging.Interval = env.Log, time.Minute
+	p.copies.init(env)
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c,
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,

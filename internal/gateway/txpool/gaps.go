@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 )
 
-// mostUnheardGaps bounds unheardGaps, to about 10 MiB.
+// mostUnheardGaps bounds unheardGaps in all shards together, to about 10 MiB.
 const mostUnheardGaps = 1 << 16
 
 // A gap is a sender's missing nonce, and since when a transaction has waited for it. The zero value is none.

@@ -197,9 +197,6 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
-	p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered)
-	p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners)
-	p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps)
 	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
 	p.deadlines.due = map[time.Duration]*tick{}
 	Join(p)

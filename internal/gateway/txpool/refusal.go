@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// mostUnanswered bounds Pool.unanswered, to about 10 MiB.
+// mostUnanswered bounds Pool.unanswered in all shards together, to about 10 MiB.
 const mostUnanswered = 1 << 16
 
 // A quota's words name its team or IP address, and give its use. Other clients that have sent the same bytes get these.

@@ -26,6 +26,8 @@ type Request struct {
 	Patience time.Duration
 	// Unread is how long it may have lain in its socket while the gateway was paused.
 	Unread time.Duration
+	// Queued is how long it then waited for the pool to take it. The gateway may have been paused during that too.
+	Queued time.Duration
 	// Done is called once. A *protocol.Refusal means that this submission never executes, and so
 	// does an Invalid. After ErrForgotten it has run, or never will. After any other error the transaction may yet run.
 	Done func(Result, error)

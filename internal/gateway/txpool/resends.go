@@ -12,7 +12,7 @@ import (
 const (
 	// The sightings are of all gateways' backlogs, so there are many for each of Config.Waiting. Each takes 16 bytes.
 	sightingsPerJob = 16
-	// mostSigners bounds Pool.signers, to about 40 MiB.
+	// mostSigners bounds Pool.signers in all shards together, to about 40 MiB.
 	mostSigners = 1 << 18
 	// A transaction that is larger than this would take the pool's loop too long to decode.
 	mostRecalledBytes = 4096

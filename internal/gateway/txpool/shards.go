@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 )
 
 // Shards are the pools of one gateway, each on its own loop. They share a cache, and divide the senders and the gateway's room.
@@ -21,6 +22,9 @@ func Join(pools ...*Pool) Shards {
 	for i, p := range pools {
 		p.shards, p.index, p.leaving, p.catchUps = pools, i, make([][]handOver, len(pools)), catchUps
 		p.room.init(p.config.Waiting, len(pools), all)
+		p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered / len(pools))
+		p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners / len(pools))
+		p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps / len(pools))
 		p.late.mostBytes, p.seen.size = keptBytes/len(pools), sightingsPerJob*p.config.Waiting/len(pools)
 	}
 	return pools

@@ -31,7 +31,8 @@ type wish struct {
 // renew takes a request. One that stands for a resend at another gateway does not count: that gateway may have refused the resend since.
 func (w *wish) renew(r *Request) {
 	if r.asker == "" {
-		w.madeAt, w.checkedAt = max(w.madeAt, r.arrived-r.Unread), max(w.checkedAt, r.arrived)
+		readAt := r.arrived - r.Queued
+		w.madeAt, w.checkedAt = max(w.madeAt, readAt-r.Unread), max(w.checkedAt, readAt)
 	}
 }
 

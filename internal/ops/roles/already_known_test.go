@@ -19,12 +19,14 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/known"
 )
 
 // A deafGateway can be made to lose the sequencers' replies, while its requests still arrive.
 type deafGateway struct {
 	*rpc.Client
+	*nodetest.Cluster
 	t      *testing.T
 	isDeaf atomic.Bool
 	nonce  uint64
@@ -45,8 +47,8 @@ func (c deafConn) Read(b []byte) (int, error) {
 }
 
 func startDeafGateway(t *testing.T) *deafGateway {
-	c := rolestest.Start(t, cluster.Shape{Gateways: 2, History: 1})
-	g, self := &deafGateway{t: t}, c.File.WithRole(cluster.Gateway)[0]
+	c := rolestest.Start(t, cluster.Shape{Gateways: 3, History: 1})
+	g, self := &deafGateway{t: t, Cluster: c}, c.File.WithRole(cluster.Gateway)[0]
 	c.Stop(self.Name)
 	c.WrapConns(func(conn net.Conn, addr string) net.Conn {
 		if slices.ContainsFunc(c.File.WithRole(cluster.Sequencer), func(n cluster.Node) bool { return n.Addr == addr }) {
@@ -78,40 +80,102 @@ func (g *deafGateway) goDeaf(outage time.Duration) {
 	time.AfterFunc(outage, func() { g.isDeaf.Store(false) })
 }
 
-func firstSendWhoseRepliesAreLost(t *testing.T) (g *deafGateway, raw hexutil.Bytes, answer error) {
-	g = startDeafGateway(t)
+func (g *deafGateway) firstSendWhoseRepliesAreLost() (raw hexutil.Bytes, answer error) {
 	raw = g.sign()
 	g.goDeaf(6 * time.Second) // the other gateway adopts the attempt, and the log forgets who made it
-	return g, raw, g.Call(nil, "eth_sendRawTransaction", raw)
+	return raw, g.Call(nil, "eth_sendRawTransaction", raw)
 }
 
-func copyOfWhatHasItsPosition(t *testing.T) (g *deafGateway, raw hexutil.Bytes, answer error) {
-	g = startDeafGateway(t)
+func (g *deafGateway) copyOfWhatHasItsPosition() (raw hexutil.Bytes, answer error) {
 	raw = g.sign()
 	g.goDeaf(300 * time.Millisecond)
 	if err := g.Call(nil, "eth_sendRawTransactionSync", raw, 100); err == nil {
-		t.Fatal("there was a receipt without the leader's word")
+		g.t.Fatal("there was a receipt without the leader's word")
 	}
-	return g, raw, g.Call(nil, "eth_sendRawTransaction", raw)
+	return raw, g.Call(nil, "eth_sendRawTransaction", raw)
 }
 
 func TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost(t *testing.T) {
-	known.Bug(t, 549).FailsWith("the answer is already known")
 	if clocktest.Run(t, TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost) {
 		return
 	}
-	if _, _, err := firstSendWhoseRepliesAreLost(t); err != nil {
+	if _, err := startDeafGateway(t).firstSendWhoseRepliesAreLost(); err != nil {
 		t.Errorf("the answer is %v", err)
 	}
 }
 
 func TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition(t *testing.T) {
-	known.Bug(t, 549).FailsWith("the answer is already known")
 	if clocktest.Run(t, TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition) {
 		return
 	}
-	if _, _, err := copyOfWhatHasItsPosition(t); err != nil {
+	if _, err := startDeafGateway(t).copyOfWhatHasItsPosition(); err != nil {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+func TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown(t *testing.T) {
+	known.Bug(t, 549).FailsWith("the answer is already known")
+	if clocktest.Run(t, TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown) {
+		return
+	}
+	g := startDeafGateway(t)
+	g.Stop("gateway-2")
+	if _, err := g.firstSendWhoseRepliesAreLost(); err != nil {
+		t.Errorf("the answer is %v", err)
+	}
+}
+
+// The first gateway takes a transaction into the log, and its client gives up. Only the second tells anybody that it has run.
+func TestWhatAnotherGatewayHasGivenIsAlreadyKnownWhateverBecomesOfThatGateway(t *testing.T) {
+	if clocktest.Run(t, TestWhatAnotherGatewayHasGivenIsAlreadyKnownWhateverBecomesOfThatGateway) {
+		return
+	}
+	byHash := func(method string) func(*rpc.Client, hexutil.Bytes) error {
+		return func(c *rpc.Client, raw hexutil.Bytes) error { return c.Call(nil, method, crypto.Keccak256Hash(raw)) }
+	}
+	bySend := func(method string) func(*rpc.Client, hexutil.Bytes) error {
+		return func(c *rpc.Client, raw hexutil.Bytes) error { return c.Call(nil, method, raw) }
+	}
+	byBlock := func(c *rpc.Client, raw hexutil.Bytes) error {
+		var tx struct{ BlockNumber string }
+		must(t, c.Call(&tx, "eth_getTransactionByHash", crypto.Keccak256Hash(raw)))
+		return c.Call(nil, "eth_getBlockReceipts", tx.BlockNumber)
+	}
+	stop := func(g *deafGateway) { g.Stop("gateway-1") }
+	restart := func(g *deafGateway) {
+		g.Stop("gateway-1")
+		for env := g.Start("gateway-1", roles.Run); env.NotReady() != ""; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+	}
+	for name, c := range map[string]struct {
+		give  func(*rpc.Client, hexutil.Bytes) error
+		after func(*deafGateway)
+	}{
+		"a receipt":            {give: byHash("eth_getTransactionReceipt")},
+		"a block's receipts":   {give: byBlock},
+		"a hash":               {give: bySend("eth_sendRawTransaction")},
+		"a synchronous answer": {give: bySend("eth_sendRawTransactionSync")},
+		"and then it stops":    {byHash("eth_getTransactionReceipt"), stop},
+		"and then it restarts": {byHash("eth_getTransactionReceipt"), restart},
+	} {
+		g := startDeafGateway(t)
+		raw := g.sign()
+		g.goDeaf(300 * time.Millisecond)
+		if err := g.Call(nil, "eth_sendRawTransactionSync", raw, 100); err == nil {
+			t.Fatal("there was a receipt without the leader's word")
+		}
+		time.Sleep(time.Second)
+		other, err := clocktest.DialRPC("ws://" + g.File.WithRole(cluster.Gateway)[1].RPC)
+		must(t, err)
+		must(t, c.give(other, raw))
+		if c.after != nil {
+			c.after(g)
+		}
+		if answer, ok := errors.AsType[rpcDataError](g.Call(nil, "eth_sendRawTransaction", raw)); !ok || answer.ErrorCode() != 7 {
+			t.Errorf("%s: the answer is %v", name, answer)
+		}
 	}
 }
 
@@ -119,8 +183,10 @@ func TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce(t *testing.T) {
 	if clocktest.Run(t, TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce) {
 		return
 	}
-	for _, send := range []func(*testing.T) (*deafGateway, hexutil.Bytes, error){firstSendWhoseRepliesAreLost, copyOfWhatHasItsPosition} {
-		g, raw, err := send(t)
+	for _, send := range []func(*deafGateway) (hexutil.Bytes, error){(*deafGateway).firstSendWhoseRepliesAreLost, (*deafGateway).copyOfWhatHasItsPosition} {
+		g := startDeafGateway(t)
+		g.Stop("gateway-2")
+		raw, err := send(g)
 		hash := crypto.Keccak256Hash(raw)
 		if answer, ok := errors.AsType[rpcDataError](err); err != nil && (!ok || answer.ErrorCode() != 7 || answer.ErrorData() != hash.Hex()) {
 			t.Fatalf("the answer is %v", err)

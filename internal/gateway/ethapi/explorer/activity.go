@@ -46,7 +46,7 @@ func newTransactionList() transactionList {
 	return transactionList{[]*ethapi.Transaction{}, []timedReceipt{}}
 }
 
-func (l *transactionList) add(ctx context.Context, s *protocol.Summary, outcome *entry.Outcome) error {
+func (l *transactionList) add(ctx context.Context, b *ethapi.Backend, s *protocol.Summary, outcome *entry.Outcome) error {
 	if err := share.Reserve(ctx, bareTransactionBytes+2*len(s.Raw)+ethapi.BareReceiptBytes+2*len(outcome.Output)+ethapi.LogsBytes(outcome.Logs)); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (l *transactionList) add(ctx context.Context, s *protocol.Summary, outcome 
 		return err
 	}
 	tx, err := ethapi.DecodeSaved(s.Raw, s.Sender, s.Hash)
-	l.Transactions, l.Receipts = append(l.Transactions, described), append(l.Receipts, timedReceipt{ethapi.Receipt{Tx: tx, Place: &s.Place, Outcome: outcome}})
+	l.Transactions, l.Receipts = append(l.Transactions, described), append(l.Receipts, timedReceipt{b.NewReceipt(tx, &s.Place, outcome)})
 	return err
 }
 
@@ -104,7 +104,7 @@ func (w weft) GetTransactionsByAddress(ctx context.Context, address common.Addre
 	found, next, err := w.pageBefore(ctx, protocol.Touches, address, before)
 	page := &transactionPage{newTransactionList(), next}
 	for i := 0; err == nil && i < len(found.Transactions); i++ {
-		err = page.add(ctx, &found.Transactions[i], found.Receipts[i])
+		err = page.add(ctx, w.Backend, &found.Transactions[i], found.Receipts[i])
 	}
 	return page, err
 }
@@ -215,7 +215,7 @@ func (o ots) wholeBlocks(ctx context.Context, search *protocol.FindActivityReque
 			if len(list.Transactions) >= size && s.Place.Block != last.Block {
 				return list, false, nil
 			}
-			if err := list.add(ctx, s, page.Receipts[i]); err != nil {
+			if err := list.add(ctx, o.Backend, s, page.Receipts[i]); err != nil {
 				return list, false, err
 			}
 			last = &s.Place
