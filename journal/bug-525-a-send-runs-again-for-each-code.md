@@ -10,7 +10,7 @@ On overloaded cores it got "unknown" after its minute.
 A prediction never waits. It guesses that an unknown address has no code, and Solidity reverts if a call returns nothing. So each run found one more contract, and the work grew with the square of their number.
 
 ## Fix
-After 32 such rounds the pool has one dry run made, which fetches as it goes since bug 501. It then asks for all the codes that this has met (`txpool/many_codes.go`).
+After 32 such rounds the pool has one dry run made, which fetches as it goes since bug 501. It then asks for all the codes that this has met (`txpool/prepare.go`).
 The job does not wait for that run, and takes no value from it. So a dry run that fails, or meets a group that is down, changes nothing.
 
 A first form passed its test, and did not help on real processes: it took over 50 s on overloaded cores. The pool's dry runs had 128 MiB, and a slow one fetches as it goes only if 80 MiB are at most a third of that. They now have 256 MiB.

@@ -13,7 +13,7 @@ Clients give up after 2 s and send again. Once the backlog is large, receipts st
 |---|---|
 | A group that left a fetch unanswered for 250 ms was called "down". So was one that had returned, while its backlog was being released | It "is not answering in time", or "is working off a backlog" |
 | Whatever rested was told that the gateway was overloaded | It is told what it waits for: its client's stake, its sender, a rival, or the lane |
-| A transaction that ended between two of its client's calls was forgotten. The resend queued for a core, had its signature checked, and was looked for in the log and at the hosts | The pool keeps such results for ten seconds, up to 64 MiB, and answers at once (`txpool/results.go`) |
+| A transaction that ended between two of its client's calls was forgotten. The resend queued for a core, had its signature checked, and was looked for in the log and at the hosts | The pool keeps such results for ten seconds, up to 64 MiB, and answers at once (`recall/results.go`) |
 | Transactions that waited for their client's stake were run again every 320 ms | They queue: see [bug 87](bug-87-a-stake-taken-out-of-turn.md) |
 | Each call registered with its context on the pool's loop, and a step's time-outs were encoded ahead of its questions to hosts | A connection registers once, and answers have goroutines of their own (`submit/callers.go`) |
 | Each resend was parsed, hashed, taken through the pool's loop and timed out there. One that the pool had no room for became a new job each time | Beyond its client's allowance it is put off, at a fifth of that cost: see below |

@@ -9,7 +9,7 @@ A bundle's run at its gateway stopped at the account's nonce if that account had
 | Run on the writes of the gateway's own offers, as we had planned | A bundler's earlier bundle is as a rule at another gateway. Not built |
 | Have the lane tell gateways its predictions | The earlier bundle may not be at the lane yet. Not built |
 | Find the comparison that failed, with a tracer | A run on the interpreter, which takes ten times as long. Not built |
-| **Try the nearest higher number in the call's data** | [Built](../internal/gateway/txpool/counters.go). It needs nothing of the EVM, and knows no contract |
+| **Try the nearest higher number in the call's data** | [Built](../internal/gateway/draft/counters.go). It needs nothing of the EVM, and knows no contract |
 
 It applies only to a light call that goes to the lane anyway, whose run has failed, and whose last key holds a small number. A wrong try costs one more run, and a call gets twelve at most.
 Such an offer is always predicted, so a client can't claim writes that it may not make. Nor does an assumption make a call wait for a group that is down.

@@ -42,7 +42,7 @@ Neither had a rule. Both were woken together, and whichever reached the log firs
 |---|---|
 | Restore the old odds | Nothing had set them, so any change of timing would move them again |
 | Refuse the old one when its replacement comes, as go-ethereum does | If the replacement is then refused, neither runs |
-| **The old one waits while its replacement can go on** | Chosen (`txpool/replacement.go`) |
+| **The old one waits while its replacement can go on** | Chosen (`txpool/sender.go`) |
 
 The higher price goes first, since that is what wallets raise. At the same price the later one does: gas is free, so many clients offer nothing. The old one runs if the other is refused, or needs a group that is down.
 It holds at one gateway, and only until the old one has been submitted or offered. Two gateways still race.

@@ -100,7 +100,7 @@ Decisions and faults are in `journal/merging-the-gateway.md`.
 | 244 | `detector.Meter` counts a stop of under 100 ms only if stops took four fifths of the slot. The sequencers use it too |
 | 534 | Otterscan's searches end with whole blocks too |
 | 409 | `Entry.HasKey`, from `compat.LoggedKeys` on: a flag in a packed entry, and a grown field in msgp |
-| Cancelling | `txpool/replacement.go`: at one gateway the higher price, or else the later one, goes first |
+| Cancelling | `txpool/sender.go`: at one gateway the higher price, or else the later one, goes first |
 
 Existing tests that were changed:
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
@@ -39,7 +40,7 @@ type gateway struct {
 type shard struct {
 	loop *loop
 	pool *txpool.Pool
-	idle []*txpool.Worker
+	idle []*draft.Worker
 }
 
 func newGateway(w *world, i int) *gateway {
@@ -69,7 +70,7 @@ func (g *gateway) begin() {
 		}
 		s.pool = txpool.New(config, &s.loop.clock, gatewayWorld{remote{g.predictor, s.loop}, s})
 		for range w.cores {
-			worker := txpool.NewWorker(chainID, g.cache)
+			worker := draft.NewWorker(chainID, g.cache)
 			worker.Interprets = true
 			s.idle = append(s.idle, worker)
 		}
@@ -137,7 +138,7 @@ type gatewayWorld struct {
 }
 
 // Work keeps a core for as long as the tasks' gas takes.
-func (o gatewayWorld) Work(tasks []*txpool.Task, done func()) {
+func (o gatewayWorld) Work(tasks []*draft.Task, done func()) {
 	w, s := o.w, o.shard
 	if len(s.idle) == 0 {
 		failf("%v uses more cores than it has", o.gateway)

@@ -53,7 +53,7 @@ var planted = []struct {
 	{"a retry may deploy", "may deploy", edits{{"sequencer/order/senders.go", "e.NoDeploy = void.unpack().NoDeploy", ""}}},
 	{"a runner's result counts whatever came before it", "only one computation", edits{{"host/schedule/told.go", "t.told.Before != g.lineage", "false"}}},
 	{"a runner gives out a result that differs from its settlement", "only one computation", edits{{"host/compare/compare.go", "		return Differs", "		return Confirmed"}}},
-	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.staying.admits(", "case true || r.staying.admits("}}},
+	{"nothing is shed", "there is room for only", edits{{pool + "room.go", "case r.AdmitsStaying(", "case true || r.AdmitsStaying("}}},
 	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "l.chain.release(a.uses)", ""}}},
 	{"a lane's repair passes no output on", "the lane of", edits{{laneLoop + "repair.go", "l.chain.passOnWrites(a)", ""}}},
 	{"a worker's run always stands", "the lane of", edits{{laneLoop + "strand.go", "stands := p.stands()", "stands := true"}}},

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/cluster"
@@ -36,7 +37,7 @@ type network struct {
 	hosts   []host
 	log     map[common.Hash][]byte // the code in the log
 	codes   cache.Codes            // the gateway's
-	worker  *txpool.Worker
+	worker  *draft.Worker
 	replies []func()
 
 	entry   *entry.Entry
@@ -83,7 +84,7 @@ const mostSteps = 1_000_000
 func (n *network) send(tx *evm.Tx) (result txpool.Result, err error) {
 	clock, known, done := new(step.Clock), cache.New(1, n.codes), false
 	pool := txpool.New(txpool.Config{Name: "gateway", ChainID: chainID, Seed: 1, Cache: known, Cores: 1, Waiting: 1}, clock, n)
-	n.worker = txpool.NewWorker(chainID, known)
+	n.worker = draft.NewWorker(chainID, known)
 	n.later(func() {
 		pool.Receive(&txpool.Request{Tx: tx, Checked: true, Done: func(r txpool.Result, e error) { result, err, done = r, e, true }})
 	})
@@ -108,7 +109,7 @@ func (n *network) send(tx *evm.Tx) (result txpool.Result, err error) {
 	return result, err
 }
 
-func (n *network) Work(tasks []*txpool.Task, done func()) {
+func (n *network) Work(tasks []*draft.Task, done func()) {
 	for _, task := range tasks {
 		n.worker.Do(task)
 	}

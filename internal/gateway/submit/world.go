@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
@@ -44,16 +45,16 @@ type world struct {
 	memory *share.Pool // of all shards' dry runs
 	cache  *cache.Cache
 	lane   *lane.Lane
-	idle   []*txpool.Worker
+	idle   []*draft.Worker
 }
 
 func newWorld(ctx context.Context, env *node.Env, runner *dryrun.Runner, memory *share.Pool, c *cache.Cache) *world {
 	return &world{World: remote.New(ctx, env, c.Codes), ctx: ctx, env: env, runner: runner, memory: memory, cache: c}
 }
 
-func (w *world) Work(tasks []*txpool.Task, done func()) {
+func (w *world) Work(tasks []*draft.Task, done func()) {
 	if len(w.idle) == 0 {
-		w.idle = append(w.idle, txpool.NewWorker(w.env.Cluster.ChainID, w.cache))
+		w.idle = append(w.idle, draft.NewWorker(w.env.Cluster.ChainID, w.cache))
 	}
 	worker := w.idle[len(w.idle)-1]
 	w.idle = w.idle[:len(w.idle)-1]

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -22,7 +22,7 @@ func TestAResendElsewhereWaitsOnlyForItsOriginal(t *testing.T) {
 	first, second := n.gateways[0], n.gateways[1]
 	n.perGas = 50 * time.Nanosecond
 	tasks := 0
-	second.onTask = func(task *txpool.Task) {
+	second.onTask = func(task *draft.Task) {
 		if _, checked := task.Gas(); checked {
 			tasks++
 		}
@@ -191,7 +191,7 @@ func TestResendsAddNoWorkToABacklog(t *testing.T) {
 	n := start(t, setup{})
 	n.perGas = 100 * time.Nanosecond
 	g, checks, receipts := n.gateways[0], 0, 0
-	g.onTask = func(task *txpool.Task) {
+	g.onTask = func(task *draft.Task) {
 		if _, checked := task.Gas(); checked {
 			checks++
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -44,7 +45,7 @@ func (p *Pool) askQuota(j *job) *protocol.Refusal {
 	if j.admitted = nil; j.exposure == saved || p.config.Admit == nil {
 		return nil
 	}
-	predicted := j.prepared.run.FullResult()
+	predicted := j.prepared.Run.FullResult()
 	charge, refusal := p.admitRun(j, predicted)
 	if refusal != nil {
 		return refusal
@@ -82,7 +83,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	}
 	p.noteDelay(j)
 	needsTurn := p.lacksSpareGas(j)
-	if needsTurn && !p.catchUps.takeTurn(p.payerOf(j), p.clock.Now()) {
+	if needsTurn && !p.catchUps.TakeTurn(p.payerOf(j), p.clock.Now()) {
 		return nil, protocol.Postponed
 	}
 	charge, refusal = p.config.Admit(j.client.name, j.tx, result)
@@ -94,7 +95,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 		p.payForBacklogTurn(j, result.GasUsed)
 	}
 	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
-	if isOverRate && (p.isCatchingUp(j.client) || p.catchUps.hasBacklog(p.payerOf(j), p.clock.Now())) {
+	if isOverRate && (p.isCatchingUp(j.client) || p.catchUps.HasBacklog(p.payerOf(j), p.clock.Now())) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed
 	}
@@ -159,6 +160,28 @@ func (p *Pool) wakePostponed(queue *step.FIFO[jobRef]) bool {
 		}
 	}
 	return false
+}
+
+// noteDelay is called when a job comes to the quota, passes its nonce on, and ends: one that is held up after its admission holds up others too.
+func (p *Pool) noteDelay(j *job) {
+	if !j.wasPostponed {
+		now := p.clock.Now()
+		p.catchUps.NoteDelay(j.client.name, now-max(j.timeline.Arrived, j.freedAt), now)
+	}
+}
+
+func (p *Pool) isCatchingUp(c *client) bool { return p.catchUps.Has(c.name, p.clock.Now()) }
+
+// lacksSpareGas reports whether a job is part of a backlog, and should leave the gas to new transactions for now.
+func (p *Pool) lacksSpareGas(j *job) bool {
+	wasHeldUp := j.wasPostponed || j.nature.lateFlow != 0 || j.unread+p.age(j) > admission.HeldUpAfter
+	return wasHeldUp && j.charge == nil && p.isCatchingUp(j.client) && p.config.HasSpareGas != nil && !p.config.HasSpareGas(j.client.name, j.tx)
+}
+
+func (p *Pool) payForBacklogTurn(j *job, gas uint64) {
+	if perSecond := p.config.Charged(j.client.name, j.tx).GasPerSecond; perSecond > 0 {
+		p.catchUps.PayForTurn(p.payerOf(j), p.clock.Now(), time.Duration(gas)*time.Second/time.Duration(perSecond))
+	}
 }
 
 func (b *bill) noteNeeds(needs protocol.Addition) {

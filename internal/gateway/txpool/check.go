@@ -3,6 +3,8 @@ package txpool
 import (
 	"fmt"
 	"slices"
+
+	"weft.dev/weft/internal/gateway/admission"
 )
 
 // Check recounts what the pool keeps count of, and makes sure that every job has something to wake it.
@@ -72,16 +74,15 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 func (p *Pool) checkTotals() error {
 	type totals struct {
 		inState                                        [ended]int
-		footprint, clientsFootprint                    footprint
+		footprint, clientsFootprint                    admission.Footprint
 		backlog, offers, inFlight, ownWrites, ofSender int
-		stored                                         int
 	}
 	var counted totals
 	for _, j := range p.jobs {
 		counted.inState[j.state]++
-		counted.footprint.add(j.footprint)
-		counted.clientsFootprint.add(j.footprint)
-		if j.footprint.staying > 0 {
+		counted.footprint.Add(j.footprint)
+		counted.clientsFootprint.Add(j.footprint)
+		if j.footprint.Staying > 0 {
 			counted.backlog++
 		}
 		if j.offer != nil {
@@ -91,7 +92,7 @@ func (p *Pool) checkTotals() error {
 			counted.inFlight += j.credits
 		}
 		if j.prepared != nil {
-			counted.ownWrites += len(j.prepared.written)
+			counted.ownWrites += len(j.prepared.Written)
 		}
 		if j.sender != nil {
 			counted.ofSender++
@@ -99,16 +100,16 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers), stored: r.stored.total}
-	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, r.stranded}
+	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers)}
+	kept.footprint = r.Used()
 	for _, c := range r.clients {
-		kept.clientsFootprint.add(c.footprint)
-		if c.isPaused && c.footprint.active == 0 {
+		kept.clientsFootprint.Add(c.footprint)
+		if c.isPaused && c.footprint.Active == 0 {
 			return fmt.Errorf("client %q gets no core, and has nothing under way that would change that", c.name)
 		}
 	}
 	for _, w := range p.windows {
-		if kept.inFlight += w.used; w.used == 0 {
+		if kept.inFlight += w.Used(); w.Used() == 0 {
 			return fmt.Errorf("%d jobs wait at a window that has no work in flight", w.waiting.Len())
 		}
 	}
@@ -124,22 +125,18 @@ func (p *Pool) checkTotals() error {
 		kept.ofSender += s.jobs.Len()
 	}
 	for _, s := range p.inboxes.byTag {
-		counted.stored += storedBytes + len(s.raw) + requestBytes*min(len(s.requests), 1)
+		counted.footprint.Stored += storedBytes + len(s.raw) + requestBytes*min(len(s.requests), 1)
 	}
 	for _, g := range p.originals.peers {
 		for _, waiting := range g.resends.All() {
 			if waiting.request != nil {
-				counted.stored += requestBytes + waiting.request.Tx.Bytes()
+				counted.footprint.Stored += requestBytes + waiting.request.Tx.Bytes()
 			}
 		}
 	}
+	counted.clientsFootprint.Stored = counted.footprint.Stored
 	if kept != counted {
 		return fmt.Errorf("the pool's totals are %+v, but its jobs come to %+v", kept, counted)
 	}
 	return nil
-}
-
-func (w *footprint) add(other footprint) {
-	w.all, w.staying, w.active = w.all+other.all, w.staying+other.staying, w.active+other.active
-	w.spare, w.stranded = w.spare+other.spare, w.stranded+other.stranded
 }

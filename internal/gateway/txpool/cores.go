@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/fair"
 )
@@ -29,8 +30,7 @@ type cores struct {
 	fast, slow     fair.Queue[*job]
 	busy, busySlow int
 	idleFor        time.Duration // a core's usual wait between two batches
-	tasks          spares[Task]
-	drafts         spares[draft]
+	spares         draft.Spares
 
 	// A job whose keys follow the block needs several runs before one block. If each waited in a long queue, all jobs would be late, and
 	// the queue would stay long. So a few that have missed their blocks keep their turn until the next: their runs go before all others.
@@ -137,7 +137,7 @@ func (p *Pool) batchFor() time.Duration {
 
 func (p *Pool) startFast() {
 	c, batchFor, began := &p.cores, p.batchFor(), p.clock.Now()
-	tasks := make([]*Task, 0, 8)
+	tasks := make([]*draft.Task, 0, 8)
 	for cost := time.Duration(0); cost < batchFor && c.fast.Ready(); {
 		j := dequeue(&c.fast)
 		if j.sender != nil && j.isSlow() { // as has turned out while it waited
@@ -145,9 +145,9 @@ func (p *Pool) startFast() {
 			continue
 		}
 		t := p.newTask(j)
-		t.within = batchFor + mostOverrun
+		t.Within = batchFor + mostOverrun
 		if len(tasks) > 0 {
-			t.before = tasks[len(tasks)-1]
+			t.Before = tasks[len(tasks)-1]
 		}
 		tasks, cost = append(tasks, t), cost+max(j.nature.cost, j.client.cost)
 	}
@@ -158,11 +158,10 @@ func (p *Pool) startFast() {
 	p.world.Work(tasks, func() {
 		last := tasks[len(tasks)-1]
 		c.busy--
-		c.idleFor += (p.clock.Now() - began - last.waited - last.Took - c.idleFor) / 16
+		c.idleFor += (p.clock.Now() - began - last.Waited - last.Took - c.idleFor) / 16
 		for _, t := range tasks {
 			p.taskDone(t, &c.fast)
-			*t = Task{}
-			c.tasks.put(t)
+			c.spares.DropTask(t)
 		}
 	})
 }
@@ -172,11 +171,11 @@ func (p *Pool) startSlow(j *job) {
 	c, client, t := &p.cores, j.client, p.newTask(j)
 	c.busy, c.busySlow, client.takesTurn = c.busy+1, c.busySlow+1, true
 	p.pace(client)
-	p.world.Work([]*Task{t}, func() {
+	p.world.Work([]*draft.Task{t}, func() {
 		c.busy, c.busySlow = c.busy-1, c.busySlow-1
 		var rest time.Duration
-		if took := t.run.Cost(t.Took); took >= fair.SlowRun {
-			rest = took * time.Duration(max(len(p.participants(t.run))/2, 1))
+		if took := t.Draft.Run.Cost(t.Took); took >= fair.SlowRun {
+			rest = took * time.Duration(max(len(p.participants(t.Draft.Run))/2, 1))
 		}
 		p.taskDone(t, &c.slow)
 		p.clock.After(rest, func() {
@@ -185,4 +184,54 @@ func (p *Pool) startSlow(j *job) {
 			p.forgetClient(client)
 		})
 	})
+}
+
+func (p *Pool) newTask(j *job) *draft.Task {
+	j.search.queuedFor += p.clock.Now() - j.search.queuedAt
+	p.setState(j, running)
+	if s := &j.search; s.aim == 0 && s.misses >= missesToUrge {
+		p.urge(j)
+	}
+	t := p.cores.spares.NewTask(draft.Task{Owner: j, Tx: j.tx, Checks: j.sender == nil, Heavy: j.nature.heavy, Rounds: j.search.rounds})
+	t.Runs = !t.Checks || !j.isSlow()
+	t.Env, t.Assumptions = p.log.EnvAt(p.aim(j)), j.search.assumptions
+	return t
+}
+
+func (p *Pool) taskDone(t *draft.Task, q *fair.Queue[*job]) {
+	j := t.Owner.(*job) // nothing else moves a job that is running
+	if t.IsGivenBack() {
+		q.Charge(j.client.id, -int64(j.nature.cost))
+		p.cores.spares.Drop(t.Draft)
+		p.advance(j)
+		return
+	}
+	gas, _ := t.Gas()
+	took := fair.Cost(t.Took, gas)
+	q.Charge(j.client.id, int64(took-j.nature.cost))
+	if t.Runs {
+		j.client.cost += (took - j.client.cost) / 8
+	}
+	if t.Invalid != nil {
+		p.end(j, Invalid{t.Invalid})
+		return
+	}
+	if j.tx = t.Tx; t.Draft.Run != nil {
+		p.ran(j, t.Draft, took)
+	} else {
+		p.cores.spares.Drop(t.Draft)
+	}
+	if owner := p.shards.owner(j.tx.From); owner != p {
+		p.handOver(j, owner)
+	} else if !t.Checks || p.joinSender(j) {
+		p.advance(j)
+	}
+}
+
+// dropDraft has a job give up its run, if it has one.
+func (p *Pool) dropDraft(j *job) {
+	if d := j.prepared; d != nil {
+		j.prepared = nil
+		p.cores.spares.Drop(d)
+	}
 }

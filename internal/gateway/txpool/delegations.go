@@ -79,13 +79,3 @@ func (j *job) changedCode(o *entry.Outcome) []common.Address {
 	}
 	return accounts
 }
-
-func ofDelegatedSender(d entry.Delegations) entry.Delegations {
-	return entry.NewDelegations(true, d.Authorizations())
-}
-
-// leastNonce lets a run foresee that an authorization is stale. Else the sequencers would turn the attempt down, and the lane distrust its client.
-func (w *Worker) leastNonce(authority common.Address) uint64 {
-	next, _ := w.cache.NextNonce(authority)
-	return next
-}

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -26,24 +27,24 @@ const staleBytes = limits.CodePieceBytes
 
 // submit makes the attempt of a job whose keys are not hot.
 func (p *Pool) submit(j *job) {
-	d, run := j.prepared, j.prepared.run
+	d, run := j.prepared, j.prepared.Run
 	if j.nature.wasStale && p.resubmittedBytes >= staleBytes {
 		p.rest(j, forLine)
 		return
 	} else if j.nature.wasStale {
-		j.resubmittedBytes = len(j.tx.Raw) + keyBytes*len(d.reads)
+		j.resubmittedBytes = len(j.tx.Raw) + keyBytes*len(d.Reads)
 	}
 	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
 	a.Independent = !j.nature.heavy // which has nowhere else to go
-	n := len(d.reads) + len(run.Extra)
+	n := len(d.Reads) + len(run.Extra)
 	a.Claims, a.Inputs = make(entry.Claims, 0, n), make([]common.Hash, n)
-	for at, i := range run.Order(make([]int32, 0, mostSpareKeys)) {
-		a.Claims, a.Inputs[at] = append(a.Claims, d.claim(int(i))), run.Result.Accesses[i].Before
+	for at, i := range run.Order(make([]int32, 0, draft.MostSpareKeys)) {
+		a.Claims, a.Inputs[at] = append(a.Claims, d.Claim(int(i))), run.Result.Accesses[i].Before
 		if a.Claims[at].Write {
-			d.written = append(d.written, d.reads[i].tag)
-			p.writeOf(d.reads[i].tag).own++
+			d.Written = append(d.Written, d.Reads[i].Tag)
+			p.writeOf(d.Reads[i].Tag).own++
 		}
 	}
 	a.Claims = append(a.Claims, run.Extra...)
@@ -92,8 +93,8 @@ func (p *Pool) checkOnParticipants() {
 		if j == nil {
 			continue
 		}
-		for i := range j.prepared.run.Result.Accesses {
-			if access := &j.prepared.run.Result.Accesses[i]; predict.Writes(access) {
+		for i := range j.prepared.Run.Result.Accesses {
+			if access := &j.prepared.Run.Result.Accesses[i]; predict.Writes(access) {
 				p.fetcher.CheckOn(access.Key.Address)
 			}
 		}
@@ -125,7 +126,7 @@ func (p *Pool) handle(e *finish.Event) {
 	}
 	own := j.prepared != nil
 	if own {
-		for _, tag := range j.prepared.written {
+		for _, tag := range j.prepared.Written {
 			p.writeOf(tag).own--
 			p.wakeListeners(tag)
 		}

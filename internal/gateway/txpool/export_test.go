@@ -12,7 +12,7 @@ const MaxSenderJobs, ShortQueue = maxSenderJobs, shortQueue
 func (p *Pool) KeptKeys() (count int) {
 	for _, j := range p.jobs {
 		if j.prepared != nil {
-			count += len(j.prepared.reads)
+			count += len(j.prepared.Reads)
 		}
 		if j.offer != nil {
 			count += len(j.offer.Keys)

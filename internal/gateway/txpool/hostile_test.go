@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -183,7 +184,7 @@ func TestARunThatIsCutShortIsChargedForItsWork(t *testing.T) {
 	g.take(n.newAccount().call(0, greedy, nil)).runs(promptly) // which fetches the code
 	g.worker.Interprets = false                                // as in production, where a compiled trace may be what is cut short
 	cutShort := 0
-	g.onTask = func(task *txpool.Task) {
+	g.onTask = func(task *draft.Task) {
 		if run := task.Run(); run != nil && !run.IsWhole() {
 			cutShort++
 		}

@@ -68,7 +68,7 @@ func (p *Pool) isBehind(c *client) bool {
 // store puts a request's transaction in its client's inbox, and reports false if there is no room.
 func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool {
 	all, isNear := &p.inboxes, len(c.inbox) == 0 || rank <= c.inbox[0].rank+horizon
-	if all.byTag[tag] != nil || !p.room.hasRoom(c) || !isNear && !p.room.stored.admits(c.stored) {
+	if all.byTag[tag] != nil || !p.room.Admits(&c.footprint) || !isNear && !p.room.AdmitsStored(&c.footprint) {
 		return false
 	}
 	if len(c.inbox) == 0 {
@@ -77,7 +77,7 @@ func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool
 	s := &stored{raw: r.Tx.Raw, hash: r.Tx.Hash, tag: tag, key: r.Key, unread: r.Unread, client: c}
 	all.byTag[tag] = s
 	heap.Push(&c.inbox, ranked{rank, s})
-	p.room.addStored(c, storedBytes+len(s.raw))
+	p.room.AddStored(&c.footprint, storedBytes+len(s.raw))
 	p.announce(s.hash, rank, true)
 	p.awaitStored(r, s)
 	return true
@@ -85,7 +85,7 @@ func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool
 
 func (p *Pool) awaitStored(r *Request, s *stored) {
 	if len(s.requests) == 0 {
-		p.room.addStored(s.client, requestBytes)
+		p.room.AddStored(&s.client.footprint, requestBytes)
 	}
 	r.stored = s
 	p.addWaiter(&s.waiters, r)
@@ -94,7 +94,7 @@ func (p *Pool) awaitStored(r *Request, s *stored) {
 func (p *Pool) leaveStored(r *Request) {
 	s := r.stored
 	if s.abandon(r); len(s.requests) == 0 {
-		p.room.addStored(s.client, -requestBytes)
+		p.room.AddStored(&s.client.footprint, -requestBytes)
 	}
 	r.stored = nil
 }
@@ -126,7 +126,7 @@ func (p *Pool) emptyInboxes() {
 // makeJob asks for no room: few jobs are made at once, and they are shed like any other if they wait on.
 func (p *Pool) makeJob(s *stored, rank time.Duration) {
 	delete(p.inboxes.byTag, s.tag)
-	p.room.addStored(s.client, -storedBytes-len(s.raw)-requestBytes*min(len(s.requests), 1))
+	p.room.AddStored(&s.client.footprint, -storedBytes-len(s.raw)-requestBytes*min(len(s.requests), 1))
 	tx, err := evm.Skim(s.raw)
 	if err != nil {
 		tx = &evm.Tx{Raw: s.raw} // its signature check finds the words for that

@@ -8,6 +8,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/admission"
+	"weft.dev/weft/internal/gateway/draft"
+	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -81,22 +84,22 @@ type job struct {
 
 	nature        nature
 	search        search
-	credit        *window // whose credit it holds, or nil
-	credits       int     // how much of that
+	credit        *gate // whose credit it holds, or nil
+	credits       int   // how much of that
 	creditedAt    time.Duration
-	prepared      *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
+	prepared      *draft.Draft      // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer         *protocol.Offered // while it is atLane, so that another lane can be sent it
 	staysHere     bool              // that offer is for the gateway's own lane. See mayStayHere
 	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
 	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
-	footprint     footprint
+	footprint     admission.Footprint
 	arrival       int           // its number in room.lookedAt
 	overloadedFor time.Duration // it has waited so long for resources that worked. See isTooOld
 	followsShed   bool          // an earlier nonce of its sender was too old
 	rescuedIn     *rescueLine   // nil unless it counts among the open rescues
 	isOverdue     bool          // it was under way at backlogAge, and has yet to be given room to stay
 	rivalUntil    time.Duration // see awaitsRival
-	earlierGap    gap           // see unheardGaps
+	earlierGap    recall.Gap    // see recall.Memory
 	timeline      Timeline
 	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
@@ -295,7 +298,7 @@ func (p *Pool) advance(j *job) {
 	case p.isReplaced(j):
 		p.rest(j, forRival)
 	case j.lacksDelegation():
-		p.takeDelegations(j, ofDelegatedSender(j.tx.Delegations))
+		p.takeDelegations(j, draft.OfDelegatedSender(j.tx.Delegations))
 	case j.prepared != nil:
 		p.advancePrepared(j)
 	case j.nature.needsGroup && p.fetcher.IsSuspected(j.nature.group):
@@ -344,12 +347,12 @@ func (p *Pool) tryAdd(j *job, clientName string) bool {
 	if c == nil {
 		c = &client{name: clientName, id: fair.ClientID(clientName)}
 	}
-	if p.jobs[j.tag] != nil || !p.room.hasRoom(c) {
+	if p.jobs[j.tag] != nil || !p.room.Admits(&c.footprint) {
 		return false
 	}
 	if p.room.clients[clientName] == nil {
 		p.room.clients[clientName] = c
-		p.catchUps.enter(clientName)
+		p.catchUps.Enter(clientName)
 	}
 	p.add(j, c)
 	return true
@@ -383,7 +386,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	}
 	p.originals.hasMoved = p.originals.hasMoved || p.clock.Now()-j.rank > backlogAge
 	if j.mayMissClient {
-		p.late.keep(Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, p.clock.Now())
+		p.memory.Results.Keep(j.tx.Hash, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, j.tx.Bytes()+outcome.Msgsize(), p.clock.Now())
 	}
 	p.sendToGroups(j, place)
 	p.noteAttempt(j)
@@ -399,7 +402,7 @@ func (p *Pool) end(j *job, err error) {
 	p.remove(j)
 	j.settle(j.owedFor(nil, nil))
 	if j.exposure == ambiguous && j.sender.free <= j.tx.Nonce {
-		p.unanswered.Add(j.tx.Hash, struct{}{})
+		p.memory.Unanswered.Add(j.tx.Hash, struct{}{})
 	}
 	if j.sender != nil {
 		p.leaveSender(j)

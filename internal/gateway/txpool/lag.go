@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
+	"weft.dev/weft/internal/platform/window"
 )
 
 // Hosts repeat every run, and their lag must hold new work back. Witnesses do that only for busy keys: a host vouches for a quiet key
@@ -18,7 +19,7 @@ import (
 //
 // So each client has a window at each group, of the time that its runs took here. An entry
 // is in flight from its outcome until the group has got past it. Hosts let light entries pass heavy entries, so each kind has its own.
-var hostsQueue = &resource{target: lagTarget, first: float64(2 * backlogAge), least: float64(fair.SlowRun / 2)}
+var hostsQueue = &window.Resource{Target: lagTarget, First: float64(2 * backlogAge), Least: float64(fair.SlowRun / 2)}
 
 // lagTarget bounds the wait for a witness of a busy key. A group that keeps up is asked once in twice that time how far it has got.
 const lagTarget = 200 * time.Millisecond
@@ -65,7 +66,7 @@ type inFlight struct {
 }
 
 type sentWork struct {
-	window   *window
+	window   *gate
 	work     int
 	position entry.Position
 	at       time.Duration
@@ -89,12 +90,12 @@ func (p *Pool) sendToGroups(j *job, place *entry.Place) {
 }
 
 // grantTurn lets a job pass a group's window. Its position is not known yet, so the log's end stands for that.
-func (p *Pool) grantTurn(j *job, w *window) {
+func (p *Pool) grantTurn(j *job, w *gate) {
 	j.nature.passed = append(j.nature.passed, entry.Group(w.key.id/2))
 	p.putInFlight(j, w, p.log.Head.Position)
 }
 
-func (p *Pool) putInFlight(j *job, w *window, position entry.Position) {
+func (p *Pool) putInFlight(j *job, w *gate, position entry.Position) {
 	all, id, now := &p.lags, entry.Group(w.key.id/2), p.clock.Now()
 	for int(id) >= len(all.groups) {
 		all.groups = append(all.groups, &busyGroup{id: entry.Group(len(all.groups))})
@@ -116,7 +117,7 @@ func (p *Pool) putInFlight(j *job, w *window, position entry.Position) {
 	work := int(max(j.nature.cost, 1))
 	f.entries.Push(sentWork{w, work, position, now})
 	g.sent += time.Duration(work)
-	if w.used += work; 2*w.used >= int(w.size) {
+	if w.Take(work); w.IsHalfFull() {
 		g.isPressed, all.mayBeShut = true, true
 	}
 }
@@ -129,7 +130,7 @@ func (p *Pool) watchLags() {
 		for _, f := range [...]*inFlight{&g.light, &g.heavy} {
 			if f.entries.Len() > 0 && now-f.movedAt > stillAfter {
 				f.isStill, f.isLasting, f.waited = true, false, 0
-				p.land(f, entry.Forever, func(e *sentWork) { e.window.size = max(e.window.size, e.window.first) })
+				p.land(f, entry.Forever, func(e *sentWork) { e.window.Reopen() })
 			}
 		}
 		every := 2 * lagTarget
@@ -183,21 +184,20 @@ func (p *Pool) noteProgress(g *busyGroup, f *inFlight, reached, head entry.Posit
 	p.land(f, reached, func(e *sentWork) {
 		w, waited := e.window, max(askedBefore-e.at, 0)
 		if newest = waited; waited < lagTarget {
-			w.adjust(e.work, waited, now-e.at)
+			w.Adjust(e.work, waited, now-e.at)
 		} else if f.isLasting {
 			if w.landedAt != now {
-				w.landedAt, w.usedThen = now, w.used
+				w.landedAt, w.usedThen = now, w.Used()
 			}
 			fitting := float64(w.usedThen) * min(2*lagTarget.Seconds()/waited.Seconds(), 1) // a first window may be far too wide
-			w.size = min(w.size, fitting)
-			w.adjust(e.work, waited, now-e.at)
+			w.AdjustWithin(fitting, e.work, waited, now-e.at)
 		}
 	})
 	if since := now - f.measuredAt; newest >= 0 && since >= lagTarget/2 {
 		f.isLasting = f.waited >= lagTarget && newest >= f.waited-since/4
 		f.waited, f.measuredAt = newest, now
 	}
-	isPressing := func(e sentWork) bool { return g.askedAt-e.at > lagTarget/2 || 2*e.window.used >= int(e.window.size) }
+	isPressing := func(e sentWork) bool { return g.askedAt-e.at > lagTarget/2 || e.window.IsHalfFull() }
 	if slices.ContainsFunc(f.entries.All(), isPressing) {
 		g.isPressed, p.lags.mayBeShut = true, true
 	}
@@ -217,7 +217,7 @@ func (p *Pool) awaitHosts(j *job) bool {
 	if !p.lags.mayBeShut || j.exposure == saved {
 		return false
 	}
-	for _, id := range p.participants(j.prepared.run) {
+	for _, id := range p.participants(j.prepared.Run) {
 		if w := p.windows[j.keyAt(id)]; w != nil && !w.isOpen() && !slices.Contains(j.nature.passed, id) {
 			j.nature.lagging = id
 			p.counts.Brakes++

@@ -76,17 +76,17 @@ func (l *laneLink) init(seed uint64) {
 
 // offer hands a prepared job to the lane.
 func (p *Pool) offer(j *job) {
-	run := j.prepared.run
+	run := j.prepared.Run
 	o := &protocol.Offered{
-		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.reads)),
+		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.Reads)),
 		Client: j.client.name, Flow: j.credit.key.id, Replaces: j.replaces,
 		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verified: run.Verified, Admitted: j.admitted,
 		Outlasted: j.nature.outlasted, Payer: j.payer, Delegations: j.tx.Delegations, Run: run.Summary(),
 	}
 	for i := range o.Keys {
-		o.Keys[i] = j.prepared.claim(i)
+		o.Keys[i] = j.prepared.Claim(i)
 	}
-	if j.prepared.isAstray { // its claims must not reach the log: see submitInTime
+	if j.prepared.IsAstray { // its claims must not reach the log: see submitInTime
 		o.Run = protocol.RunSummary{}
 	}
 	p.dropDraft(j)

@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/lane/serial"
@@ -287,7 +288,7 @@ type gateway struct {
 	*txpool.Pool
 	loop
 	ownLane *lane
-	worker  *txpool.Worker
+	worker  *draft.Worker
 	quota   *protocol.Refusal
 	payer   protocol.Payer
 	meter   *quota.Meter // if set, it is asked too
@@ -299,12 +300,12 @@ type gateway struct {
 		endsAt time.Duration
 	}
 	charged []*entry.Outcome
-	onTask  func(*txpool.Task)      // if set, it sees each once that is done
+	onTask  func(*draft.Task)       // if set, it sees each once that is done
 	onOffer func(*protocol.Offered) // likewise, as it is sent
 }
 
 func (d *node) startGateway(waiting int) {
-	g := &gateway{loop: loop{node: d}, ownLane: d.startLane(false), worker: txpool.NewWorker(cluster.DevChainID, d.cache)}
+	g := &gateway{loop: loop{node: d}, ownLane: d.startLane(false), worker: draft.NewWorker(cluster.DevChainID, d.cache)}
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
@@ -375,7 +376,7 @@ func (g *gateway) adoptOrphans() {
 	})
 }
 
-func (g *gateway) Work(tasks []*txpool.Task, done func()) {
+func (g *gateway) Work(tasks []*draft.Task, done func()) {
 	var took time.Duration
 	for _, task := range tasks {
 		g.worker.Do(task)

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -76,24 +77,55 @@ func (p *Pool) announce(hash common.Hash, rank time.Duration, isHeld bool) {
 	p.originals.sightings = append(p.originals.sightings, protocol.LateArrival{ID: idOf(hash), AgeMicros: uint32(max(age, 0).Microseconds()), Held: isHeld})
 }
 
+// A transaction that is larger than this would take the pool's loop too long to decode.
+const mostRecalledBytes = 4096
+
+// keepPlace is for a transaction that is turned away.
+func (p *Pool) keepPlace(hash common.Hash, rank time.Duration) {
+	if p.memory.Sightings.Find(idOf(hash)) == nil {
+		p.memory.Sightings.Add(idOf(hash), rank, p.index)
+		p.announce(hash, rank, false)
+	}
+}
+
+// rememberSigner is for a job that is refused, and may be sent again.
+func (p *Pool) rememberSigner(j *job) {
+	if j.tx.Bytes() <= mostRecalledBytes {
+		p.memory.Signers.Add(j.tx.Hash, j.tx.From)
+	}
+}
+
+// recallSigner gives a request its sender, if the same bytes have passed evm.Check here. Their hash covers the signature.
+func (p *Pool) recallSigner(r *Request) {
+	from, ok := p.memory.Signers.Peek(r.Tx.Hash)
+	if !ok {
+		return
+	}
+	p.memory.Signers.Remove(r.Tx.Hash)
+	if tx, err := evm.Decode(r.Tx.Raw, from); err == nil {
+		tx.Hash = r.Tx.Hash
+		r.Tx, r.Checked = tx, true
+	}
+}
+
 // awaitOriginal has a request wait for another gateway, and reports whether it has dealt with the request.
-func (p *Pool) awaitOriginal(r *Request, seen sighting) bool {
-	if seen.holder == 0 || r.Tx.Bytes() > mostRecalledBytes {
+func (p *Pool) awaitOriginal(r *Request, seen recall.Sighting) bool {
+	if seen.Holder == 0 || r.Tx.Bytes() > mostRecalledBytes {
 		return false
 	}
-	g, c, now := p.originals.peers[seen.holder-1], p.room.clients[r.Client], p.clock.Now()
-	if now >= g.movesUntil || c == nil || len(c.inbox) == 0 && c.footprint.staying == c.footprint.stranded {
+	g, c, now := p.originals.peers[seen.Holder-1], p.room.clients[r.Client], p.clock.Now()
+	if now >= g.movesUntil || c == nil || len(c.inbox) == 0 && c.footprint.Staying == c.footprint.Stranded {
 		return false
 	}
-	if !p.room.stored.admits(c.stored) || !p.room.hasRoom(c) {
-		p.answer(r, Result{Tx: r.Tx, RetryAfter: keptFor / 2}, ErrFull)
+	if !p.room.AdmitsStored(&c.footprint) || !p.room.Admits(&c.footprint) {
+		p.answer(r, Result{Tx: r.Tx, RetryAfter: recall.KeptFor / 2}, ErrFull)
 		return true
 	}
-	p.room.addStored(c, requestBytes+r.Tx.Bytes())
+	p.room.AddStored(&c.footprint, requestBytes+r.Tx.Bytes())
 	r.holder, r.ticket = g, g.firstTicket+uint64(g.resends.Len())
 	g.resends.Push(resend{r, c, now})
 	p.originals.waiting[r.Tx.Hash]++
-	patience := keptFor
+	patience := recall.KeptFor
 	if r.deadline > 0 {
 		patience = min(patience, max(r.deadline-now, tickEvery))
 		p.deadlines.add(r)
@@ -107,7 +139,7 @@ func (p *Pool) awaitOriginal(r *Request, seen sighting) bool {
 func (p *Pool) leaveOriginal(r *Request) {
 	waiting := &r.holder.resends.All()[r.ticket-r.holder.firstTicket]
 	c := waiting.client
-	p.room.addStored(c, -requestBytes-r.Tx.Bytes())
+	p.room.AddStored(&c.footprint, -requestBytes-r.Tx.Bytes())
 	*waiting, r.holder = resend{}, nil
 	if p.originals.waiting[r.Tx.Hash]--; p.originals.waiting[r.Tx.Hash] == 0 {
 		delete(p.originals.waiting, r.Tx.Hash)
@@ -125,8 +157,8 @@ func (p *Pool) HearBacklog(news *protocol.BacklogNews) {
 	}
 	for _, s := range news.Arrivals {
 		if p.shards.homeOf(s.ID) == p.index {
-			if seen := p.seen.add(s.ID, now-micros(s.AgeMicros), p.index); s.Held {
-				seen.holder = uint16(number)
+			if seen := p.memory.Sightings.Add(s.ID, now-micros(s.AgeMicros), p.index); s.Held {
+				seen.Holder = uint16(number)
 			}
 		}
 	}
@@ -154,8 +186,8 @@ func (p *Pool) takeOriginal(r *Request, o *protocol.Original) {
 		p.answer(r, Result{Tx: tx, Place: o.Place, Outcome: o.Outcome, Saved: true}, nil)
 		return
 	}
-	if seen := p.seen.find(idOf(o.Hash)); seen != nil {
-		seen.holder = 0
+	if seen := p.memory.Sightings.Find(idOf(o.Hash)); seen != nil {
+		seen.Holder = 0
 	}
 	p.route(r)
 }
@@ -164,7 +196,7 @@ func (p *Pool) takeOriginal(r *Request, o *protocol.Original) {
 func (p *Pool) answerAsker(r *Request, result *Result, err error) {
 	number := p.originals.peerNumber(r.asker)
 	g, original := p.originals.peers[number-1], protocol.Original{Ticket: r.ticket, Hash: r.Tx.Hash}
-	if o := result.Outcome; err == nil && o.Msgsize() <= largestKeptBytes {
+	if o := result.Outcome; err == nil && o.Msgsize() <= recall.LargestKeptBytes {
 		original.Sender, original.Place = result.Tx.From, result.Place
 		original.Outcome = &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output, Growth: o.Growth}
 	}
@@ -196,7 +228,7 @@ func (p *Pool) tellBacklog() {
 		for taken := 0; g.resends.Len() > 0 && taken < releaseAtOnce; g.firstTicket++ {
 			first := g.resends.Peek()
 			if r := first.request; r != nil {
-				if now < g.movesUntil && now-first.at < keptFor && first.client.footprint.all > 0 {
+				if now < g.movesUntil && now-first.at < recall.KeptFor && first.client.footprint.All > 0 {
 					break
 				}
 				p.leaveOriginal(r)

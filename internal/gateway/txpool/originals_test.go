@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -76,7 +77,7 @@ func TestResendsAtOtherGatewaysAddNoWork(t *testing.T) {
 			n.perGas = c.perGas
 			checks := 0
 			for _, g := range n.gateways {
-				g.onTask = func(task *txpool.Task) {
+				g.onTask = func(task *draft.Task) {
 					if _, checked := task.Gas(); checked {
 						checks++
 					}

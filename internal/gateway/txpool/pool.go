@@ -7,6 +7,8 @@
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
 // core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (lag.go).
 //
+// Its cores work in package draft. Package admission keeps the accounts of its room, and package recall what it knows of transactions that have left.
+//
 // No outcome is decided here: see package finish. Two promises rest on this package: a refused submission
 // never executes (refusal.go), and no prediction is a reason to refuse (confirm.go). The rest decides only how long things take.
 //
@@ -15,18 +17,18 @@
 package txpool
 
 import (
-	"reflect"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/admission"
+	"weft.dev/weft/internal/gateway/draft"
+	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -41,8 +43,8 @@ type World interface {
 	fetch.Hosts
 	finish.World
 
-	// Work has a core do the tasks with a Worker, and set the time that each took.
-	Work(tasks []*Task, done func())
+	// Work has a core do the tasks with a draft.Worker, and set the time that each took.
+	Work(tasks []*draft.Task, done func())
 	// Offer tries only once. A gateway's standby lane goes by the gateway's name.
 	Offer(lane string, request *protocol.OfferRequest, done func(error))
 	// TellBacklog tries only once. If no gateway is named, the news is for all the others.
@@ -101,39 +103,6 @@ type Config struct {
 	Ended func(common.Hash, *Timeline)
 }
 
-// Counts are totals since the pool began.
-type Counts struct {
-	Committed, Reverted, Refused, Unknown uint64
-
-	Runs       uint64 // predictions
-	RoundTrips uint64 // waits for the network, one after another, summed over transactions
-	Voids      uint64 // of its own attempts
-	Late       uint64 // predictions that missed their block
-	Offers     uint64
-	Stayed     uint64 // those of them that were for the gateway's own lane, as links of a sender's chain
-	Returned   uint64 // by the lane
-	TimeOuts   uint64 // waits for an update that were given up
-	Reoffered  uint64 // for want of a report
-	Adopted    uint64
-	Joined     uint64 // resends that got their results from other gateways
-	Brakes     uint64 // times that a transaction was held back because a group lagged
-	Pages      uint64 // of a contract's state, fetched in bulk
-	Finisher   finish.Counts
-}
-
-// Add adds another shard's totals.
-func (c *Counts) Add(other Counts) { addFields(reflect.ValueOf(c).Elem(), reflect.ValueOf(other)) }
-
-func addFields(sum, more reflect.Value) {
-	if sum.Kind() != reflect.Struct {
-		sum.SetUint(sum.Uint() + more.Uint())
-		return
-	}
-	for i := range sum.NumField() {
-		addFields(sum.Field(i), more.Field(i))
-	}
-}
-
 // A Pool is the transactions in progress of one gateway, or of one of its Shards. It is not safe for concurrent use.
 type Pool struct {
 	config   Config
@@ -147,7 +116,6 @@ type Pool struct {
 	counts   Counts
 	shards   Shards // this pool is one of them
 	index    int    // among those
-	seen     sightings
 
 	serial   uint64 // numbers jobs
 	lastRank time.Duration
@@ -157,12 +125,8 @@ type Pool struct {
 	awaited  step.FIFO[awaitedOutcome] // oldest first; some have come
 	tickedAt time.Duration
 	fetches  []*fetch.Fetch // spare memory for findings
-	// unanswered has the transactions whose jobs have ended while a lane or a leader may still have them.
-	unanswered lru.BasicLRU[common.Hash, struct{}]
-	// signers has the senders of transactions that were refused for now. See rememberSigner.
-	signers     lru.BasicLRU[common.Hash, common.Address]
-	unheardGaps unheardGaps
-	catchUps    *catchUps // of all shards
+	memory   recall.Memory[Result]
+	catchUps *admission.CatchUps // of all shards
 
 	// resubmittedBytes is the sum over the jobs that are submitted.
 	resubmittedBytes int
@@ -173,7 +137,6 @@ type Pool struct {
 	interests interests    // of senders and writes
 	leaving   [][]handOver // by shard, until the step ends
 	deadlines deadlines
-	late      lateResults
 	room      room
 	cores     cores
 	senders   senders
@@ -183,7 +146,7 @@ type Pool struct {
 	rollCall  rollCall
 	waking    waking
 	lags      lags
-	windows   map[windowKey]*window
+	windows   map[windowKey]*gate
 	lane      laneLink
 	rescues   rescues
 	originals originals
@@ -192,7 +155,7 @@ type Pool struct {
 
 // New returns an empty pool.
 func New(config Config, clock *step.Clock, world World) *Pool {
-	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*window{}}
+	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*gate{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
 	p.log = p.finisher.Log()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
@@ -219,7 +182,7 @@ func (p *Pool) Flush() time.Duration {
 		p.tickedAt = now
 		p.expireRequests()
 		p.shedExcess()
-		p.late.expire(now)
+		p.memory.Results.Expire(now)
 		p.retryParked()
 		p.watchLags()
 		p.probeWaitingSenders()
@@ -266,71 +229,5 @@ func (p *Pool) Pending(hash common.Hash) *evm.Tx {
 
 // mayRun is Shards.MayRun for what this shard has now.
 func (p *Pool) mayRun(hash common.Hash) bool {
-	return p.waitersOf(hash) != nil || p.originals.waiting[hash] > 0 || p.unanswered.Contains(hash) || p.late.find(hash, p.clock.Now()) != nil
-}
-
-// Counts returns the totals so far.
-func (p *Pool) Counts() Counts {
-	counts := p.counts
-	counts.Pages, counts.Finisher = p.fetcher.Pages, p.finisher.Counts
-	return counts
-}
-
-// A Status says what the pool holds now.
-type Status struct {
-	InState   map[string]int // transactions, by what they wait for
-	Waiting   []protocol.GroupCount
-	Jobs      int
-	Backlog   int           // of those, how many have waited for over a second, or are in an inbox
-	HeldByLog int           // of those that wait for a core, how many get none because the log is congested
-	Bytes     int           // of the transactions, without their runs and offers
-	Lane      protocol.Lane // as the sequencers name it
-}
-
-// Add adds what another shard holds.
-func (s *Status) Add(other Status) {
-	s.Jobs, s.Backlog, s.Bytes, s.Lane = s.Jobs+other.Jobs, s.Backlog+other.Backlog, s.Bytes+other.Bytes, other.Lane
-	if s.HeldByLog += other.HeldByLog; s.InState == nil {
-		s.InState = map[string]int{}
-	}
-	for state, n := range other.InState {
-		s.InState[state] += n
-	}
-	for _, more := range other.Waiting {
-		if i := slices.IndexFunc(s.Waiting, func(w protocol.GroupCount) bool { return w.Group == more.Group }); i >= 0 {
-			s.Waiting[i].Count += more.Count
-		} else {
-			s.Waiting = append(s.Waiting, more)
-		}
-	}
-}
-
-// HeldUp counts the transactions that have had no outcome for over protocol.HeldUpAfter through no fault of their senders,
-// by what they wait for. It looks at all, since a few must not go unseen among many that wait for a nonce.
-func (p *Pool) HeldUp() map[string]int {
-	held, limit := map[string]int{}, p.clock.Now()-protocol.HeldUpAfter
-	for _, j := range p.jobs {
-		if max(j.timeline.Arrived, j.freedAt) < limit && !j.waitsForSender() {
-			held[stateNames[j.state]]++
-		}
-	}
-	return held
-}
-
-// Status describes the pool.
-func (p *Pool) Status() Status {
-	stored := len(p.inboxes.byTag)
-	s := Status{InState: map[string]int{stateNames[queued]: stored}, Jobs: len(p.jobs) + stored, Backlog: p.room.backlog + stored, Bytes: p.room.all.total + p.room.stored.total, Lane: p.log.Lane}
-	for state, n := range p.inState {
-		s.InState[stateNames[state]] += n
-	}
-	if p.finisher.IsCongested() {
-		s.HeldByLog = stored + p.inState[queued]
-	}
-	for _, g := range p.parked.groups {
-		if g.queue.Len() > 0 {
-			s.Waiting = append(s.Waiting, protocol.GroupCount{Group: g.id, Count: g.queue.Len()})
-		}
-	}
-	return s
+	return p.waitersOf(hash) != nil || p.originals.waiting[hash] > 0 || p.memory.Unanswered.Contains(hash) || p.memory.Results.Find(hash, p.clock.Now()) != nil
 }

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -43,7 +44,7 @@ type search struct {
 	listened  bool        // it has waited for a write
 	askedFor  common.Hash // the code that it last waited for
 
-	assumptions    assumptions
+	assumptions    draft.Assumptions
 	assumesNothing bool
 
 	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
@@ -87,16 +88,16 @@ func (p *Pool) arrivedLate(j *job) {
 }
 
 // ran takes a job's new run.
-func (p *Pool) ran(j *job, d *draft, took time.Duration) {
+func (p *Pool) ran(j *job, d *draft.Draft, took time.Duration) {
 	p.counts.Runs++
 	j.nature.cost = took
-	if d.run.Result.OverBudget {
+	if d.Run.Result.OverBudget {
 		j.nature.heavy = true
 		return
 	}
 	j.prepared = d
 	// Whether it is heavy may follow the state, as when every tenth call of a contract does some chore.
-	if d.run.IsWhole() && d.run.Gas < fair.GasBudget && j.nature.setbacks < setbacksToLane {
+	if d.Run.IsWhole() && d.Run.Gas < fair.GasBudget && j.nature.setbacks < setbacksToLane {
 		j.nature.heavy = false
 	}
 }
@@ -123,24 +124,24 @@ type findings struct {
 // had one. So the other keys get a second look only if their values matter now: the lane has its own, and a fetch has to be waited for.
 func (p *Pool) inspect(j *job) findings {
 	d, f := j.prepared, findings{fetches: p.fetches[:0], astrayAt: -1, lastWrong: -1}
-	isForLane := !j.nature.heavy && (d.isHot || j.nature.hot || j.sender.isChained(j))
-	valuesMatter := p.fetcher.Suspects() || !d.needsFetch && (!isForLane || d.run.Result.Err != nil)
-	d.needsFetch = false
+	isForLane := !j.nature.heavy && (d.IsHot || j.nature.hot || j.sender.isChained(j))
+	valuesMatter := p.fetcher.Suspects() || !d.NeedsFetch && (!isForLane || d.Run.Result.Err != nil)
+	d.NeedsFetch = false
 	hot := make([]uint64, 0, 8)
-	for i := range d.reads {
-		r, access := &d.reads[i], &d.run.Result.Accesses[i]
-		known := &r.known
-		if !r.needsFetch && known.Witness.AsOf != entry.Forever && (valuesMatter || !known.Witnessed || known.Witness.AsOf < p.mustReach(&access.Key, known)) {
-			*known = p.view.Look(&access.Key, r.tag)
+	for i := range d.Reads {
+		r, access := &d.Reads[i], &d.Run.Result.Accesses[i]
+		known := &r.Known
+		if !r.NeedsFetch && known.Witness.AsOf != entry.Forever && (valuesMatter || !known.Witnessed || known.Witness.AsOf < p.mustReach(&access.Key, known)) {
+			*known = p.view.Look(&access.Key, r.Tag)
 		}
-		r.needsFetch = false
+		r.NeedsFetch = false
 		if known.Witness.AsOf != entry.Forever {
 			if f.group, f.absent = p.fetcher.Absent(access.Key.Address); f.absent {
 				break
 			}
 		}
 		if known.Hot && access.Key.Kind == entry.Code {
-			f.hotCode = r.tag
+			f.hotCode = r.Tag
 		} else if known.Hot {
 			f.hasHotState = true
 		}
@@ -151,26 +152,26 @@ func (p *Pool) inspect(j *job) findings {
 			f.fetches = append(f.fetches, p.fetcher.Want(&access.Key, after))
 			continue
 		}
-		if r.site != 0 {
-			p.cache.Train(r.site, known.Value)
-			r.site = 0
+		if r.Site != 0 {
+			p.cache.Train(r.Site, known.Value)
+			r.Site = 0
 		}
 		switch {
 		case known.Value == access.Before:
-		case r.isAssumed:
+		case r.IsAssumed:
 			f.assumes = true
-		case !r.guessed:
+		case !r.Guessed:
 			f.overtaken = true
 		case f.astrayAt < 0:
 			f.astrayAt, f.lastWrong = i, i
 		default:
 			f.lastWrong = i
 		}
-		if valuesMatter && (known.IsBeingWritten() || known.Witness.AsOf != entry.Forever && p.isOwnWrite(r.tag)) {
-			f.written, f.writtenAt = r.tag, i
+		if valuesMatter && (known.IsBeingWritten() || known.Witness.AsOf != entry.Forever && p.isOwnWrite(r.Tag)) {
+			f.written, f.writtenAt = r.Tag, i
 		}
 	}
-	if !f.absent && d.run.IsWhole() {
+	if !f.absent && d.Run.IsWhole() {
 		p.inspectParticipants(d, &f)
 	}
 	p.fetches = f.fetches
@@ -180,8 +181,8 @@ func (p *Pool) inspect(j *job) findings {
 // inspectParticipants has a run wait for the groups that will repeat it, though it may need no witness of theirs that can expire.
 // Otherwise nothing would hold it back while they lag. Those are the groups of the contracts that
 // only log or, if it neither writes nor logs, that of any of its keys. Its sender's group must hold up nothing (P5).
-func (p *Pool) inspectParticipants(d *draft, f *findings) {
-	run := d.run
+func (p *Pool) inspectParticipants(d *draft.Draft, f *findings) {
+	run := d.Run
 	await := func(address common.Address) {
 		if group, absent := p.fetcher.Absent(address); absent {
 			f.group, f.absent = group, true
@@ -199,7 +200,7 @@ func (p *Pool) inspectParticipants(d *draft, f *findings) {
 		return
 	}
 	for i := range accesses {
-		if d.reads[i].known.Witness.AsOf == entry.Forever {
+		if d.Reads[i].Known.Witness.AsOf == entry.Forever {
 			await(accesses[i].Key.Address)
 		}
 	}
@@ -246,7 +247,7 @@ func (p *Pool) advancePrepared(j *job) {
 		p.cache.NoteDiverted(f.hotCode)
 	}
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
-	j.nature.reserved = p.writesReserved(d.run)
+	j.nature.reserved = p.writesReserved(d.Run)
 	forLane := j.isForLane()
 	if !forLane {
 		j.nature.flow = 0
@@ -269,15 +270,15 @@ func (p *Pool) advancePrepared(j *job) {
 		p.parkIfSure(j, &f)
 	case forLane && !p.takeCredit(j):
 		p.awaitCredit(j)
-	case mayAssume && j.assumeCount():
+	case mayAssume && !s.assumesNothing && s.assumptions.AssumeCount(j.tx, d):
 		p.awaitCore(j)
 	case len(f.fetches) > 0:
 		p.awaitFetches(j, f.fetches)
-	case f.astrayAt >= 0 && (s.getsFurther(&f) || f.absent || !d.run.IsWhole()):
+	case f.astrayAt >= 0 && (s.getsFurther(&f) || f.absent || !d.Run.IsWhole()):
 		p.searchOn(j, &f)
-	case d.run.Lacks != protocol.CodeRef{}:
-		p.awaitCode(j, d.run.Lacks)
-	case !d.run.IsWhole():
+	case d.Run.Lacks != protocol.CodeRef{}:
+		p.awaitCode(j, d.Run.Lacks)
+	case !d.Run.IsWhole():
 		s.rounds++
 		p.awaitCore(j)
 	case needsNonce:
@@ -287,7 +288,7 @@ func (p *Pool) advancePrepared(j *job) {
 	case forLane && p.doubtsAuthorities(j):
 		p.askAuthorities(j)
 	case forLane && !s.mayBeTorn(d, &f):
-		d.isAstray = f.astrayAt >= 0 || f.assumes
+		d.IsAstray = f.astrayAt >= 0 || f.assumes
 		p.admit(j, p.offer)
 	case f.written != 0 && !s.listened && !forLane:
 		p.awaitWrite(j, &f)
@@ -301,8 +302,8 @@ func (p *Pool) advancePrepared(j *job) {
 
 // mayBeTorn reports whether a run is to be repeated because it may have failed only for a write that fell between its reads.
 // A swap fails if it sees a pool's new reserves with its old balances. The lane would have to predict it, and fetch its other keys.
-func (s *search) mayBeTorn(d *draft, f *findings) bool {
-	return d.run.Result.Err != nil && d.run.Gas <= lightGas && f.overtaken && s.overtaken < maxOvertaken
+func (s *search) mayBeTorn(d *draft.Draft, f *findings) bool {
+	return d.Run.Result.Err != nil && d.Run.Gas <= lightGas && f.overtaken && s.overtaken < maxOvertaken
 }
 
 func (p *Pool) awaitFetches(j *job, fetches []*fetch.Fetch) {
@@ -320,7 +321,7 @@ func (s *search) getsFurther(f *findings) bool {
 // searchOn runs a job again after a wrong guess. That is done only as long as each run gets further.
 // Otherwise its keys move with the state, and only the lane can catch up with them.
 func (p *Pool) searchOn(j *job, f *findings) {
-	s, accesses := &j.search, j.prepared.run.Result.Accesses
+	s, accesses := &j.search, j.prepared.Run.Result.Accesses
 	s.rounds++
 	s.certain, s.reached = max(s.certain, f.astrayAt+1), max(s.reached, f.lastWrong+1)
 	for _, i := range [...]int{f.astrayAt, f.lastWrong} {
@@ -332,6 +333,30 @@ func (p *Pool) searchOn(j *job, f *findings) {
 		p.lackedCode(j)
 	}
 	p.awaitCore(j)
+}
+
+// manyCodes is more than an ordinary transaction lacks, even at a gateway that has just started.
+const manyCodes = 32
+
+// lackedCode counts a round that a job has spent on one code, or on its hash.
+//
+// A prediction can't wait amid its run, so it may find only one more code each time. A dry run can, and so finds them all. That is
+// tried once, and only fills the cache. The job searches on meanwhile, so it loses nothing if the dry run fails or meets a group that is down.
+func (p *Pool) lackedCode(j *job) {
+	if j.nature.lackedCodes++; j.nature.lackedCodes != manyCodes {
+		return
+	}
+	p.world.DryRun(j.client.name, j.tx, func(run DryRun, err error) {
+		if err != nil || j.state == ended {
+			return
+		}
+		for i := range run.Accesses {
+			k := &run.Accesses[i].Key
+			if _, isAbsent := p.fetcher.Absent(k.Address); k.Kind == entry.Code && !isAbsent {
+				p.fetcher.Want(k, 0)
+			}
+		}
+	})
 }
 
 func (p *Pool) awaitCode(j *job, code protocol.CodeRef) {
@@ -356,7 +381,7 @@ func (p *Pool) awaitCode(j *job, code protocol.CodeRef) {
 // What a run did after a wrong guess must not reach the log. Clients can read an attempt's claims,
 // and a guess may be what another run has found with the mix of a block that has not begun.
 func (p *Pool) submitInTime(j *job, f *findings) {
-	run, aim, now := j.prepared.run, max(j.search.aim, p.clock.Now()), p.clock.Now()
+	run, aim, now := j.prepared.Run, max(j.search.aim, p.clock.Now()), p.clock.Now()
 	switch timing := p.log.Timing(run, aim, now); {
 	case timing == predict.Early:
 		p.setState(j, awaitingBlock)
@@ -370,7 +395,7 @@ func (p *Pool) submitInTime(j *job, f *findings) {
 	case f.astrayAt < 0:
 		p.admit(j, p.submit)
 	case j.exposure == saved: // its attempt will be void, and so counts towards those after which the lane makes sure of it
-		j.prepared.cutAfter(f.astrayAt)
+		j.prepared.CutAfter(f.astrayAt)
 		p.admit(j, p.submit)
 	default: // it goes on as after a void
 		j.nature.hot = true
@@ -379,18 +404,9 @@ func (p *Pool) submitInTime(j *job, f *findings) {
 	}
 }
 
-// cutAfter keeps only the keys of the accesses up to an index, as reads. The run may have written those keys later.
-func (d *draft) cutAfter(last int) {
-	run := d.run
-	d.reads, run.Result.Accesses, run.Extra, run.LogClaim = d.reads[:last+1], run.Result.Accesses[:last+1], nil, 0
-	for i := range run.Result.Accesses {
-		run.Result.Accesses[i].After = run.Result.Accesses[i].Before
-	}
-}
-
 // admit sends a job on its way, unless it is not saved, and its run shows that it must be refused or has to wait.
 func (p *Pool) admit(j *job, send func(*job)) {
-	result := j.prepared.run.Result
+	result := j.prepared.Run.Result
 	switch {
 	case result.Crashed() && j.exposure == saved: // it can't be refused, and may run on a later state
 		p.rest(j, forDryRun)
@@ -431,12 +447,6 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	}
 }
 
-// claim returns that of one of a draft's accesses, which has just been inspected.
-func (d *draft) claim(i int) entry.Claim {
-	access := &d.run.Result.Accesses[i]
-	return entry.Claim{Key: access.Key, Write: predict.Writes(access), Witness: d.reads[i].known.Witness}
-}
-
 // writes holds the keys whose value somebody here is about to change, or waits for.
 //
 // A job waits for a write that is under way outside the log, and only once. If it were ordered behind that
@@ -467,7 +477,7 @@ const hostsTake = 100 * time.Millisecond
 
 // awaitWrite waits for as long as a write takes: a few trips to the log and, if its outcome has to come from hosts, hostsTake more.
 func (p *Pool) awaitWrite(j *job, f *findings) {
-	key, tag := j.prepared.run.Result.Accesses[f.writtenAt].Key, f.written
+	key, tag := j.prepared.Run.Result.Accesses[f.writtenAt].Key, f.written
 	p.counts.RoundTrips++
 	p.setState(j, awaitingWrite)
 	j.search.listened = true

@@ -3,6 +3,7 @@ package txpool
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -10,9 +11,6 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
-
-// mostUnanswered bounds Pool.unanswered in all shards together, to about 10 MiB.
-const mostUnanswered = 1 << 16
 
 // A quota's words name its team or IP address, and give its use. Other clients that have sent the same bytes get these.
 var overAnothersQuota = &protocol.Refusal{Message: "another client sent this transaction first, and it was not admitted for that one: try again", Retry: true}
@@ -80,7 +78,7 @@ func (p *Pool) refuseUnprotected(j *job) {
 // errorFor returns the refusal itself only if the log has answered, and no attempt that this gateway has made for these bytes may yet run.
 func (p *Pool) errorFor(j *job, refusal *protocol.Refusal, err error) error {
 	switch {
-	case err == nil && refusal.Retry && p.unanswered.Contains(j.tx.Hash):
+	case err == nil && refusal.Retry && p.memory.Unanswered.Contains(j.tx.Hash):
 		return fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
 	case err == nil && j.exposure == unsent:
 		return refusal
@@ -130,4 +128,19 @@ func (p *Pool) findOriginal(j *job) {
 			}
 		})
 	})
+}
+
+// keyRevoked takes the log's word that a job is not saved, and that its key has been revoked.
+// A team that changes its key may have sent the same bytes again, and the job then goes on under the other key.
+func (p *Pool) keyRevoked(j *job) {
+	for _, r := range j.requests {
+		r.revoked = r.revoked || r.Key == j.key
+	}
+	if i := slices.IndexFunc(j.requests, func(r *Request) bool { return r.Client == j.client.name && !r.revoked }); i >= 0 {
+		j.key = j.requests[i].Key
+		p.tryAgain(j)
+		return
+	}
+	j.overQuota = protocol.RefuseRevoked()
+	p.refuse(j, j.overQuota)
 }

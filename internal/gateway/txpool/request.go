@@ -76,7 +76,7 @@ func (i Invalid) Unwrap() error { return i.Err }
 // Receive takes a transaction to its final outcome. A duplicate joins the original, and keeps its place.
 // Of several Shards, the pool must be the transaction's home.
 func (p *Pool) Receive(r *Request) {
-	p.letCatchUp(r.Client, r.Unread)
+	p.catchUps.NoteDelay(r.Client, r.Unread, p.clock.Now())
 	if r.arrived = p.clock.Now(); r.Patience > 0 {
 		r.deadline = r.arrived + r.Patience
 	}
@@ -86,8 +86,8 @@ func (p *Pool) Receive(r *Request) {
 func (p *Pool) route(r *Request) {
 	tag := p.tagOf(r.Tx.Hash)
 	owner := p
-	if seen := p.seen.find(idOf(r.Tx.Hash)); seen != nil {
-		owner = p.shards[seen.shard]
+	if seen := p.memory.Sightings.Find(idOf(r.Tx.Hash)); seen != nil {
+		owner = p.shards[seen.Shard]
 	}
 	if r.Checked {
 		owner = p.shards.owner(r.Tx.From)
@@ -108,8 +108,8 @@ func (p *Pool) receive(r *Request, tag uint64) {
 		}
 		return
 	}
-	if late := p.late.find(r.Tx.Hash, p.clock.Now()); late != nil {
-		p.answer(r, late.Result, nil)
+	if late := p.memory.Results.Find(r.Tx.Hash, p.clock.Now()); late != nil {
+		p.answer(r, *late, nil)
 		return
 	}
 	if s := p.inboxes.byTag[tag]; s != nil && s.hash == r.Tx.Hash && (r.asker == "" || len(s.requests) < mostAskers) {
@@ -124,8 +124,8 @@ func (p *Pool) receive(r *Request, tag uint64) {
 		return
 	}
 	rank := p.nextRank()
-	if seen := p.seen.find(idOf(r.Tx.Hash)); seen != nil {
-		if rank = seen.rank; p.awaitOriginal(r, *seen) {
+	if seen := p.memory.Sightings.Find(idOf(r.Tx.Hash)); seen != nil {
+		if rank = seen.Rank; p.awaitOriginal(r, *seen) {
 			return
 		}
 	}
@@ -162,7 +162,7 @@ func (p *Pool) accept(r *Request, c *client, tag uint64, rank time.Duration) boo
 type waiters struct {
 	requests []*Request
 	missed   func(*entry.Outcome) // see Request
-	// mayMissClient means that a request has been given up or repeated. See lateResults.
+	// mayMissClient means that a request has been given up or repeated. See recall.Results.
 	mayMissClient bool
 	wish          wish
 }
@@ -303,7 +303,7 @@ func (p *Pool) answer(r *Request, result Result, err error) {
 	switch _, refused := errors.AsType[*protocol.Refusal](err); {
 	case refused:
 		p.counts.Refused++
-		p.unheardGaps.Remove(result.Tx.Hash)
+		p.memory.UnheardGaps.Remove(result.Tx.Hash)
 	case err != nil:
 		p.counts.Unknown++
 	case result.Outcome.Verdict == entry.Committed:
@@ -370,4 +370,32 @@ func (p *Pool) expireRequests() {
 		delete(d.due, d.passed)
 	}
 	d.passed = now
+}
+
+// A novelty is one request's evidence that its transaction had not run when the request came, so that no gateway can have given its receipt by then.
+//
+// The log places an attempt only if all the transaction's earlier ones are void. So one attempt that was made after the request
+// came, and was placed, is proof. That a job is still under way here proves nothing: another gateway may have followed its attempt to the end.
+type novelty uint8
+
+const (
+	unproven        novelty = iota
+	precedesAttempt         // it was here when the job was last submitted or offered
+	proven
+)
+
+// noteSent is called when the job submits an attempt, or makes an offer that repeats none.
+func (j *job) noteSent() {
+	for _, r := range j.requests {
+		r.novelty = max(r.novelty, precedesAttempt)
+	}
+}
+
+// proveNovelty is called when that attempt has been placed, or one that a lane has made for that offer.
+func (j *job) proveNovelty() {
+	for _, r := range j.requests {
+		if r.novelty == precedesAttempt {
+			r.novelty = proven
+		}
+	}
 }

@@ -6,13 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
 )
 
-// Room goes by age, so nothing needs to be known about a transaction in advance, and one that does not have to wait
-// is never turned away for the sake of those that do. Each kind is shared between clients by fair.HasRoom.
 const (
 	// backlogAge is when a job that still waits is refused, unless there is room for it to stay. It outlasts a change of leader.
 	backlogAge = time.Second
@@ -22,13 +21,6 @@ const (
 	leastKept   = 64
 	// A client whose jobs have just been refused for that keeps only floodKept expensive jobs, and the rest are refused without so long a wait.
 	floodKept = 16
-	// youngBytes is the room for younger jobs, on top of the operator's room for the backlog.
-	youngBytes = 256 << 20
-	// Jobs that wait for a group may fill the backlog for as long as that is down. That must not have
-	// any client's other jobs refused as soon as those are slow (P5). So they get one part in spareShare on top, out of youngBytes.
-	spareShare = 4
-	// activeBytes is the room for jobs that are under way. A client that has its share of that gets no core.
-	activeBytes = 16 << 20
 	// A slow run counts as bytes too, so that a client has only about activeWork waiting at the hosts.
 	activeWork = time.Second
 
@@ -37,8 +29,7 @@ const (
 	voidBytes    = 16 << 20
 	attemptBytes = 512 // what they count for a void attempt besides its transaction
 
-	jobBytes = 1536 // what a job takes besides its transaction
-	keyBytes = 384  // and each key of its run
+	keyBytes = 384 // what a job takes for each key of its run
 	// maxSenderJobs keeps one sender from taking all of a client's room.
 	maxSenderJobs = 8192
 )
@@ -49,49 +40,35 @@ var (
 	tooMuchWork = &protocol.Refusal{Message: "this client has more transactions waiting than can be run soon: try again later", Retry: true}
 )
 
+// A room is the pool's clients, and the jobs whose turn it is to be given room to stay, or to be shed.
 type room struct {
-	clients map[string]*client
-	// all counts every job, staying those of the backlog, spare those beside it, and active those that have a run or an offer.
-	all, staying, spare, active tally
-	stored                      tally // what has no job: the inboxes, and the requests that wait for other gateways
-	stranded                    int   // all clients' together: see footprint
-	mostVoid                    int   // this shard's part of voidBytes
+	admission.Room
+	clients  map[string]*client
+	mostVoid int // this shard's part of voidBytes
 
 	lookedAt   step.FIFO[arrival] // each job, to be looked at once in each backlogAge; nil if it has left
 	looks      int                // how many have been taken out of that
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
-	backlogs   *backlogs     // of all shards
-	troubledAt time.Duration // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
+	backlogs   *admission.Backlogs // of all shards
+	troubledAt time.Duration       // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
 }
-
-// A tally is the bytes that all clients have of one kind of room. One client alone may have size, and many together up to twice that.
-type tally struct{ total, size int }
-
-func (t *tally) admits(own int) bool { return fair.HasRoom(own, 2*t.size-t.total) }
 
 type arrival struct {
 	j  *job
 	at time.Duration
 }
 
-// A footprint is the bytes that a job, or all of a client's, take of each kind of room.
-type footprint struct {
-	all, staying, spare, active int
-	stranded                    int // as much of staying as was given to jobs that may wait for a whole outage. See isStranded
-}
-
 // A client is a team, or else an IP address. It is forgotten with its last job.
 type client struct {
 	name      string
 	id        uint64
-	footprint footprint
+	footprint admission.Footprint
 	inState   [ended]int
 	cost      time.Duration // of its recent runs
 	backlog   int           // its jobs there
 	inbox     inbox
 	streak    streak
-	stored    int // its part of room.stored
 	void      int // the sum of its jobs' voidBytes
 
 	// Until lateUntil, other gateways may still be working off its backlog, since this one has just finished a late job.
@@ -105,28 +82,19 @@ type client struct {
 	isPaused  bool // it has its share of the active bytes
 }
 
-func (r *room) init(waiting, shards int, all *backlogs) {
-	waiting, r.mostVoid = (waiting+shards-1)/shards, voidBytes/shards
+func (r *room) init(waiting, shards int, all *admission.Backlogs) {
+	r.Room, r.mostVoid = admission.NewRoom(waiting, shards), voidBytes/shards
 	r.clients, r.backlogs, r.troubledAt = map[string]*client{}, all, -time.Hour
-	r.staying.size, r.active.size = waiting*(jobBytes+512), activeBytes
-	r.spare.size = waiting / spareShare * (jobBytes + 512)
-	r.all.size, r.stored.size = r.staying.size+youngBytes/shards, r.staying.size+min(r.staying.size, youngBytes/shards)/2
 }
 
-// hasRoom reports whether a client may bring another transaction. What is stored counts with the jobs.
-func (r *room) hasRoom(c *client) bool {
-	return (&tally{r.all.total + r.stored.total, r.all.size}).admits(c.footprint.all + c.stored)
-}
-
-func (r *room) addStored(c *client, bytes int) {
-	c.stored, r.stored.total = c.stored+bytes, r.stored.total+bytes
+func (r *room) change(j *job, by admission.Footprint) {
+	r.Change(&j.client.footprint, &j.footprint, by)
 }
 
 func (p *Pool) takeRoom(j *job, c *client) {
-	r := &p.room
-	j.client, j.footprint.all = c, jobBytes+j.tx.Bytes()
-	c.footprint.all, r.all.total = c.footprint.all+j.footprint.all, r.all.total+j.footprint.all
-	r.lookLater(j, p.clock.Now())
+	j.client = c
+	p.room.change(j, admission.Footprint{All: admission.JobBytes + j.tx.Bytes()})
+	p.room.lookLater(j, p.clock.Now())
 }
 
 func (r *room) lookLater(j *job, now time.Duration) {
@@ -136,7 +104,7 @@ func (r *room) lookLater(j *job, now time.Duration) {
 
 func (p *Pool) freeRoom(j *job) {
 	r, c := &p.room, j.client
-	c.footprint.all, r.all.total = c.footprint.all-j.footprint.all, r.all.total-j.footprint.all
+	r.change(j, admission.Footprint{All: -j.footprint.All})
 	c.void -= j.voidBytes
 	r.lookedAt.All()[j.arrival-r.looks].j = nil
 	r.leaveBacklog(j)
@@ -145,12 +113,10 @@ func (p *Pool) freeRoom(j *job) {
 }
 
 func (r *room) leaveBacklog(j *job) {
-	if c := j.client; j.footprint.staying > 0 {
-		c.footprint.staying, r.staying.total = c.footprint.staying-j.footprint.staying, r.staying.total-j.footprint.staying
-		c.footprint.stranded, r.stranded = c.footprint.stranded-j.footprint.stranded, r.stranded-j.footprint.stranded
-		j.footprint.staying, j.footprint.stranded = 0, 0
+	if c := j.client; j.footprint.Staying > 0 {
+		r.change(j, admission.Footprint{Staying: -j.footprint.Staying, Stranded: -j.footprint.Stranded})
 		r.backlog, c.backlog = r.backlog-1, c.backlog-1
-		r.backlogs.add(c.id, -1)
+		r.backlogs.Add(c.id, -1)
 		if c.backlog == 0 {
 			c.floodsUntil = 0
 		}
@@ -158,14 +124,13 @@ func (r *room) leaveBacklog(j *job) {
 }
 
 func (r *room) setSpare(j *job, bytes int) {
-	change := bytes - j.footprint.spare
-	j.footprint.spare, j.client.footprint.spare, r.spare.total = bytes, j.client.footprint.spare+change, r.spare.total+change
+	r.change(j, admission.Footprint{Spare: bytes - j.footprint.Spare})
 }
 
 func (p *Pool) forgetClient(c *client) {
-	if c.footprint.all == 0 && c.stored == 0 && !c.takesTurn && p.room.clients[c.name] == c {
+	if c.footprint.All == 0 && c.footprint.Stored == 0 && !c.takesTurn && p.room.clients[c.name] == c {
 		delete(p.room.clients, c.name)
-		p.catchUps.leave(c.name, p.clock.Now())
+		p.catchUps.Leave(c.name, p.clock.Now())
 	}
 }
 
@@ -174,17 +139,15 @@ func (p *Pool) measure(j *job) {
 	bytes := 0
 	switch {
 	case j.offer != nil:
-		bytes = j.footprint.all + keyBytes*len(j.offer.Keys) + cap(j.offer.Verified)
+		bytes = j.footprint.All + keyBytes*len(j.offer.Keys) + cap(j.offer.Verified)
 	case j.prepared != nil:
-		bytes = j.footprint.all + keyBytes*len(j.prepared.reads) + cap(j.prepared.run.Verified)
+		bytes = j.footprint.All + keyBytes*len(j.prepared.Reads) + cap(j.prepared.Run.Verified)
 		if j.isSlow() { // gas that the run lost in an instant, as a failed frame does, may be real work at the hosts
-			bytes = max(bytes, int(activeBytes*fair.LongestRun(j.prepared.run.Gas)/activeWork))
+			bytes = max(bytes, int(admission.ActiveBytes*fair.LongestRun(j.prepared.Run.Gas)/activeWork))
 		}
 	}
-	if change := bytes - j.footprint.active; change != 0 {
-		j.footprint.active = bytes
-		j.client.footprint.active += change
-		p.room.active.total += change
+	if change := bytes - j.footprint.Active; change != 0 {
+		p.room.change(j, admission.Footprint{Active: change})
 		if c := j.client; c.isPaused == p.mayStart(c) {
 			p.pace(c)
 		}
@@ -193,7 +156,7 @@ func (p *Pool) measure(j *job) {
 
 // mayStart reports whether a client may have more jobs under way. One that has none always may.
 func (p *Pool) mayStart(c *client) bool {
-	return c.footprint.active == 0 || p.room.active.admits(c.footprint.active)
+	return c.footprint.Active == 0 || p.room.AdmitsActive(c.footprint.Active)
 }
 
 // pace has the cores pass over a client's jobs, or serve them again.
@@ -224,7 +187,7 @@ func (p *Pool) shedExcess() {
 		}
 	}
 	for r.overdue.Len() > 0 {
-		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && j.footprint.spare == 0 && !p.awaitsRival(j) {
+		if j := r.overdue.Pop().job(); j != nil && j.isOverdue && j.footprint.Spare == 0 && !p.awaitsRival(j) {
 			p.keepOrShed(j)
 		}
 	}
@@ -232,12 +195,12 @@ func (p *Pool) shedExcess() {
 
 // lookAt is called once in each backlogAge of a job's life.
 func (p *Pool) lookAt(j *job) {
-	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.stranded > 0 && p.fetcher.Suspects()
+	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.Stranded > 0 && p.fetcher.Suspects()
 	if j.sender != nil && !j.nature.inOutage && !j.isStranded() && !p.finisher.IsCongested() {
 		j.overloadedFor += backlogAge
 	}
 	switch {
-	case j.footprint.staying == 0:
+	case j.footprint.Staying == 0:
 		p.keepOrShed(j)
 	case p.isTooOld(j):
 		p.shedWithLaterNonces(j)
@@ -253,7 +216,7 @@ func (p *Pool) isTooOld(j *job) bool {
 	if isExpensive && p.clock.Now() < j.client.floodsUntil {
 		patience, kept = backlogAge, floodKept
 	}
-	return mayRefuse && (j.followsShed || j.overloadedFor >= patience && p.room.backlogs.of(j.client.id) > kept)
+	return mayRefuse && (j.followsShed || j.overloadedFor >= patience && p.room.backlogs.Of(j.client.id) > kept)
 }
 
 // shedWithLaterNonces also has the client's later nonces of the same sender refused, as soon as they wait. They could only wait for the gap.
@@ -281,12 +244,12 @@ func (p *Pool) keepOrShed(j *job) {
 	case j.isBeyondSendersBound():
 		p.refuse(j, j.tooMany())
 		return
-	case r.staying.admits(c.footprint.staying):
+	case r.AdmitsStaying(&c.footprint):
 	case p.awaitsRival(j):
 		j.isOverdue = true
 		return
 	case r.maySpare(j):
-		r.setSpare(j, j.footprint.all)
+		r.setSpare(j, j.footprint.All)
 		j.isOverdue = true
 		return
 	case j.sender == nil: // a refusal would need its sender, and there is no core to spare for that
@@ -297,15 +260,15 @@ func (p *Pool) keepOrShed(j *job) {
 		p.refuse(j, &protocol.Refusal{Message: p.reasonForWait(j) + ": try again later", Retry: true})
 		return
 	}
-	j.footprint.staying, j.isOverdue = j.footprint.all, false
-	c.footprint.staying, r.staying.total = c.footprint.staying+j.footprint.staying, r.staying.total+j.footprint.staying
+	kept := admission.Footprint{Staying: j.footprint.All}
 	if j.isStranded() {
-		j.footprint.stranded, c.footprint.stranded = j.footprint.all, c.footprint.stranded+j.footprint.all
-		r.stranded += j.footprint.all
+		kept.Stranded = kept.Staying
 	}
+	r.change(j, kept)
+	j.isOverdue = false
 	r.setSpare(j, 0)
 	r.backlog, c.backlog = r.backlog+1, c.backlog+1
-	r.backlogs.add(c.id, +1)
+	r.backlogs.Add(c.id, +1)
 	if !j.isAnnounced {
 		p.announce(j.tx.Hash, j.rank, !j.hasWaitedForGroup()) // another gateway may hear that group
 	}
@@ -334,13 +297,13 @@ func (p *Pool) displaceBeyondSendersBound(j *job) {
 // applySendersBound follows the check of a job's signature. It takes back room that was given while the sender was unknown,
 // so the next look at the job refuses it.
 func (p *Pool) applySendersBound(j *job) {
-	if j.footprint.staying > 0 && j.isBeyondSendersBound() {
+	if j.footprint.Staying > 0 && j.isBeyondSendersBound() {
 		p.room.leaveBacklog(j)
 	}
 }
 
 func (j *job) isDisplaceable() bool {
-	return j.footprint.staying > 0 && j.state == awaitingNonce && j.exposure != saved
+	return j.footprint.Staying > 0 && j.state == awaitingNonce && j.exposure != saved
 }
 
 func (j *job) noteDisplaceable() {
@@ -355,12 +318,12 @@ func (j *job) noteDisplaceable() {
 // and so would each nonce after it. So a sender's room goes to its lowest nonces, in whatever order they come.
 func (p *Pool) displaceLaterNonces(j *job) bool {
 	r, s, c := &p.room, j.sender, j.client
-	for needed := j.footprint.all; needed > 0 && !r.staying.admits(c.footprint.staying); {
+	for needed := j.footprint.All; needed > 0 && !r.AdmitsStaying(&c.footprint); {
 		later := s.furthestBehind(j)
 		if later == nil {
 			return false
 		}
-		needed -= later.footprint.staying
+		needed -= later.footprint.Staying
 		p.displace(later, &protocol.Refusal{Message: p.reasonForWait(later) + ": try again later", Retry: true})
 	}
 	return true
@@ -392,13 +355,9 @@ func (j *job) isStranded() bool {
 	return j.state == awaitingNonce || j.hasWaitedForGroup() || j.state == resting && j.nature.restsFor == forLaneGroup
 }
 
-// maySpare reports whether a job lacks room only because of stranded ones, whoever has sent those, and there is spare room for it.
-// It is asked again in each backlogAge. So no stranded job keeps any of that, and those who came first keep no more than their share.
+// maySpare is asked again in each backlogAge. So no stranded job keeps any of that, and those who came first keep no more than their share.
 func (r *room) maySpare(j *job) bool {
-	own, held := &j.client.footprint, j.footprint.spare
-	moving, others := tally{r.staying.total - r.stranded, r.staying.size}, tally{r.spare.total - held, r.spare.size}
-	isCrowdedOut := held > 0 || moving.admits(own.staying-own.stranded)
-	return !j.isStranded() && isCrowdedOut && others.admits(own.spare-held)
+	return !j.isStranded() && r.AdmitsSpare(&j.client.footprint, &j.footprint)
 }
 
 // awaitsRival reports whether the lane has just said that it has a job with this nonce, as a rule the same transaction from another gateway.

@@ -1,14 +1,18 @@
 package txpool
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/attempt/nonces"
+	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -59,7 +63,7 @@ type sender struct {
 	furthest uint64  // the search for a job to displace begins here, so that it does not pass the same ones again and again
 
 	movedAt    time.Duration // when its first job came, or next last grew once it was known
-	earlierGap gap           // that of the last of its jobs to have one. See unheardGaps
+	earlierGap recall.Gap    // that of the last of its jobs to have one. See recall.Memory
 	isWaiting  bool          // it is in senders.waiting
 	isProbed   bool          // a question about it is open
 	probers    []jobRef      // wait for the answer
@@ -111,7 +115,7 @@ func (p *Pool) joinSender(j *job) bool {
 	if s == nil {
 		s = &sender{address: j.tx.From, tag: tag, movedAt: p.clock.Now()}
 		s.next, s.hasDelegated = p.cache.NextNonce(j.tx.From)
-		if j.client.footprint.staying == 0 {
+		if j.client.footprint.Staying == 0 {
 			s.reach = firstReach
 		}
 		s.known, p.senders.byTag[tag] = s.next > 0, s
@@ -212,7 +216,7 @@ func (p *Pool) isTooEarly(j *job) bool {
 		return true
 	}
 	missing := int(j.tx.Nonce-s.next) - len(s.jobs.Between(s.next, j.tx.Nonce))
-	return missing > int(p.reach(s)) || !p.room.active.admits(2*j.client.footprint.active) || !p.mayLead(j)
+	return missing > int(p.reach(s)) || !p.room.AdmitsActive(2*j.client.footprint.Active) || !p.mayLead(j)
 }
 
 func (p *Pool) reach(s *sender) float64 {
@@ -344,13 +348,20 @@ func (p *Pool) awaitProbe(j *job) {
 	j.sender.probers = append(j.sender.probers, j.ref())
 }
 
+// recallGap has a job that has just joined its sender go on with an earlier copy's wait.
+func (p *Pool) recallGap(j *job) {
+	if g, ok := p.memory.UnheardGaps.Peek(j.tx.Hash); ok {
+		j.earlierGap, j.sender.earlierGap = g, g
+	}
+}
+
 // refuseAfterGap refuses the jobs that have waited for too long for a nonce that is not here.
 func (p *Pool) refuseAfterGap(s *sender) {
 	patience, now := gapPatience, p.clock.Now()
 	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 || s.free > s.next { // or it is saved, and has yet to be tried again
 		return
 	}
-	stalledFor := max(now-s.movedAt, s.earlierGap.waited(s, now))
+	stalledFor := max(now-s.movedAt, s.earlierGap.Waited(s.next, now))
 	if stalledFor < backlogAge { // most gaps close by then, and cost no roll call
 		return
 	}
@@ -364,11 +375,39 @@ func (p *Pool) refuseAfterGap(s *sender) {
 		return
 	}
 	for _, j := range s.jobs.From(s.next) {
-		waited := max(min(p.age(j), now-s.movedAt), j.earlierGap.waited(s, now))
+		waited := max(min(p.age(j), now-s.movedAt), j.earlierGap.Waited(s.next, now))
 		if j.state == awaitingNonce && j.exposure != saved && waited >= patience {
-			p.unheardGaps.Add(j.tx.Hash, gap{isSet: true, nonce: s.next, since: now - waited})
+			p.memory.UnheardGaps.Add(j.tx.Hash, recall.Gap{IsSet: true, Nonce: s.next, Since: now - waited})
 			message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", j.tx.From, j.tx.Nonce, s.next)
 			p.refuse(j, &protocol.Refusal{Message: message, Gap: true, Next: s.next})
 		}
 	}
+}
+
+// isReplaced reports whether a job is to let a rival go first: another transaction here with its sender and nonce.
+//
+// Wallets cancel or replace a transaction by sending another with its nonce, as a rule at a higher price. Which of the two has the shorter
+// way to the log must not decide that. The job stays, and runs if the rival is refused or has to wait for a group that is down (P5).
+func (p *Pool) isReplaced(j *job) bool {
+	return j.exposure == unsent && j.sender.jobs.Len() > 1 && slices.ContainsFunc(j.sender.jobs.At(j.tx.Nonce), func(rival *job) bool {
+		return rival != j && rival.outbids(j) && !p.needsAbsentGroup(rival)
+	})
+}
+
+// outbids goes by the price, although gas is free. Of two with the same price, it prefers the one that came later.
+func (j *job) outbids(other *job) bool {
+	return cmp.Or(j.price().Cmp(other.price()), cmp.Compare(j.rank, other.rank)) > 0
+}
+
+func (j *job) price() *big.Int {
+	if j.nature.price == nil {
+		var signed types.Transaction
+		_ = signed.UnmarshalBinary(j.tx.Raw) // it has a sender, so it has been decoded before
+		j.nature.price = signed.GasFeeCap()
+	}
+	return j.nature.price
+}
+
+func (p *Pool) needsAbsentGroup(j *job) bool {
+	return j.hasWaitedForGroup() && p.fetcher.IsSuspected(j.nature.group) || j.nature.restsFor == forLaneGroup
 }

@@ -6,7 +6,10 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
+
+	"weft.dev/weft/internal/gateway/admission"
+	"weft.dev/weft/internal/gateway/draft"
+	"weft.dev/weft/internal/gateway/recall"
 )
 
 // Shards are the pools of one gateway, each on its own loop. They share a cache, and divide the senders and the gateway's room.
@@ -18,36 +21,13 @@ type Shards []*Pool
 
 // Join makes new pools the shards of one gateway, in order.
 func Join(pools ...*Pool) Shards {
-	all, catchUps := &backlogs{byClient: map[uint64]int{}}, newCatchUps()
+	all, catchUps := admission.NewBacklogs(), admission.NewCatchUps()
 	for i, p := range pools {
 		p.shards, p.index, p.leaving, p.catchUps = pools, i, make([][]handOver, len(pools)), catchUps
 		p.room.init(p.config.Waiting, len(pools), all)
-		p.unanswered = lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered / len(pools))
-		p.signers = lru.NewBasicLRU[common.Hash, common.Address](mostSigners / len(pools))
-		p.unheardGaps = lru.NewBasicLRU[common.Hash, gap](mostUnheardGaps / len(pools))
-		p.late.mostBytes, p.seen.size = keptBytes/len(pools), sightingsPerJob*p.config.Waiting/len(pools)
+		p.memory = recall.New[Result](p.config.Waiting, len(pools))
 	}
 	return pools
-}
-
-// backlogs counts each client's jobs in the backlogs of all shards, so that more shards do not let a client keep more.
-type backlogs struct {
-	mu       sync.Mutex
-	byClient map[uint64]int // never 0
-}
-
-func (b *backlogs) add(client uint64, n int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.byClient[client] += n; b.byClient[client] == 0 {
-		delete(b.byClient, client)
-	}
-}
-
-func (b *backlogs) of(client uint64) int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.byClient[client]
 }
 
 // Home returns the index of the shard that takes a transaction's requests. Any goroutine may call it.
@@ -103,14 +83,14 @@ func (p *Pool) passOn(r *Request, tag uint64, owner *Pool) {
 type handOver struct {
 	job      *job
 	client   string
-	prepared *draft
+	prepared *draft.Draft
 }
 
 // handOver takes a job whose signature has just been checked out of this shard.
 func (p *Pool) handOver(j *job, owner *Pool) {
 	h := handOver{j, j.client.name, j.prepared}
 	j.prepared = nil
-	wasLate := j.isOverdue || j.footprint.staying > 0
+	wasLate := j.isOverdue || j.footprint.Staying > 0
 	if p.remove(j); wasLate { // room.overdue may still read it. No other jobRef outlasts the signature check
 		h.job = new(*j)
 	}
@@ -119,7 +99,7 @@ func (p *Pool) handOver(j *job, owner *Pool) {
 		p.deadlines.remove(r)
 		r.passedTo.Store(owner)
 	}
-	p.seen.add(idOf(j.tx.Hash), j.rank, p.index).shard = uint16(owner.index)
+	p.memory.Sightings.Add(idOf(j.tx.Hash), j.rank, p.index).Shard = uint16(owner.index)
 }
 
 func (p *Pool) flushHandOvers() {
@@ -140,10 +120,10 @@ func (p *Pool) flushHandOversTo(owner *Pool) {
 	}
 }
 
-func (p *Pool) takeOver(j *job, client string, prepared *draft) {
+func (p *Pool) takeOver(j *job, client string, prepared *draft.Draft) {
 	requests := j.requests
 	j.isOverdue = false
-	isKnown := p.jobs[j.tag] != nil || p.late.find(j.tx.Hash, p.clock.Now()) != nil
+	isKnown := p.jobs[j.tag] != nil || p.memory.Results.Find(j.tx.Hash, p.clock.Now()) != nil
 	if isKnown || !p.tryAdd(j, client) {
 		for _, r := range requests {
 			r.Tx, r.Checked, r.job = j.tx, true, nil
@@ -157,7 +137,7 @@ func (p *Pool) takeOver(j *job, client string, prepared *draft) {
 	}
 	if age := p.age(j); age > backlogAge/10 && age < backlogAge { // its wait at its home counts too
 		p.clock.After(backlogAge-age, func() {
-			if j.state != ended && j.footprint.staying == 0 {
+			if j.state != ended && j.footprint.Staying == 0 {
 				p.keepOrShed(j)
 			}
 		})

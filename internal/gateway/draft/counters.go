@@ -1,4 +1,4 @@
-package txpool
+package draft
 
 import (
 	"encoding/binary"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -26,8 +27,8 @@ type assumption struct {
 	tag, count uint64
 }
 
-// assumptions only grow, so a worker may read them. The last for a key holds.
-type assumptions []assumption
+// Assumptions only grow, so a worker may read them. The last for a key holds.
+type Assumptions []assumption
 
 // countIn returns the number in a word's last bytes, and whether there is nothing before them.
 func countIn(word *common.Hash) (count uint64, isAll bool) {
@@ -35,7 +36,7 @@ func countIn(word *common.Hash) (count uint64, isAll bool) {
 }
 
 // raise changes a key's value to the assumed one, and reports whether it has.
-func (all assumptions) raise(tag uint64, value *common.Hash) bool {
+func (all Assumptions) raise(tag uint64, value *common.Hash) bool {
 	for _, a := range slices.Backward(all) {
 		if count, isAll := countIn(value); a.tag == tag && isAll && count < a.count {
 			binary.BigEndian.PutUint64(value[24:], a.count)
@@ -45,25 +46,24 @@ func (all assumptions) raise(tag uint64, value *common.Hash) bool {
 	return false
 }
 
-// assumeCount adds an assumption and reports true, if the job's run may have failed at a counter.
-func (j *job) assumeCount() bool {
-	s, d := &j.search, j.prepared
-	if d.run.Result.Err == nil || !d.run.IsWhole() || len(d.reads) == 0 || s.assumesNothing || len(s.assumptions) >= mostTries {
+// AssumeCount adds an assumption and reports true, if a transaction's run may have failed at a counter.
+func (all *Assumptions) AssumeCount(tx *evm.Tx, d *Draft) bool {
+	if d.Run.Result.Err == nil || !d.Run.IsWhole() || len(d.Reads) == 0 || len(*all) >= mostTries {
 		return false
 	}
-	last, access := &d.reads[len(d.reads)-1], &d.run.Result.Accesses[len(d.reads)-1]
+	last, access := &d.Reads[len(d.Reads)-1], &d.Run.Result.Accesses[len(d.Reads)-1]
 	count, isAll := countIn(&access.Before)
-	if !isAll || access.Key.Kind != entry.Storage || !last.known.Seen {
+	if !isAll || access.Key.Kind != entry.Storage || !last.Known.Seen {
 		return false
 	}
 	tries := 0
-	for _, a := range s.assumptions {
-		if a.tag == last.tag {
+	for _, a := range *all {
+		if a.tag == last.Tag {
 			tries++
 		}
 	}
 	behind := uint64(mostBehind + 1)
-	for data := j.tx.Data[min(4, len(j.tx.Data)):]; len(data) >= common.HashLength; data = data[common.HashLength:] {
+	for data := tx.Data[min(4, len(tx.Data)):]; len(data) >= common.HashLength; data = data[common.HashLength:] {
 		if expected, _ := countIn((*common.Hash)(data)); expected > count { // the word's other bytes may name the counter
 			behind = min(behind, expected-count)
 		}
@@ -71,6 +71,6 @@ func (j *job) assumeCount() bool {
 	if behind > mostBehind || tries >= triesPerCounter {
 		return false
 	}
-	s.assumptions = append(s.assumptions, assumption{last.tag, count + behind})
+	*all = append(*all, assumption{last.Tag, count + behind})
 	return true
 }
