@@ -8,7 +8,7 @@ out positions under one name. A transaction ran twice. From three to five it too
 The survey waited only for the voters of the newest membership that it had heard of, which at first is the old disk's own.
 
 ## Fix
-Unless a running leader vouches for the voters, a survey now needs more before it ends (`mayBegin`, in `consensus/recovery.go` and `sequencer/standstill.go`).
+Unless a running leader vouches for the voters, a survey now needs more before it ends (`mayBegin`, in `consensus/recovery.go` and `sequencer/rejoin/standstill.go`).
 - It waits for the learners, and for each sequencer on the newest list of nodes that its log has never named. That mends the cases with a current cluster file.
 - It asks every node that it knows for a newer list, for up to a second. That mends those with the first file, if any host, relay or history node of that file knows better.
 - It listens for 0.3 s. A sequencer that is refused as a stranger sends its list and its proof, which are taken unless the log has retired its name.
@@ -63,7 +63,7 @@ Its files, its memory and all that it hears are the same in both. Its clock diff
 Two more ways were worked through. To wait for most listed nodes that keep data is built, for bug 96, and helps whenever those are on other machines. To retire the founder's name as the network grows tells only those who hear of it, which this machine does not.
 
 ## A lone voter asks
-**Fixed.** The option that was rejected above is now taken: see [asking the operator](asking-the-operator.md). The two stories are still the same to the machine, so it leads in neither until it is told (`sequencer/lone.go`).
+**Fixed.** The option that was rejected above is now taken: see [asking the operator](asking-the-operator.md). The two stories are still the same to the machine, so it leads in neither until it is told (`sequencer/rejoin/lone.go`).
 
 It asks in its survey, and not as a leader. There it has begun no term, so a sequencer that was added can still call it, and it follows with no answer and no wipe.
 Its memo says whether a survey has ended since the machine started. The mere presence of a memo would not do: a process that has only asked may leave one.

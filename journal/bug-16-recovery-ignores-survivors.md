@@ -11,7 +11,7 @@ Only the sequencers lost their disks. After the documented recovery, 20 of 20 re
 ## Fix
 
 - `weft recover --log FOLDER` reads a copy of each surviving relay's or sequencer's folder, and seals what history lacks, in gaps and after its end, with the writer's own replay (`internal/history/salvage.go`). The chain of hashes must continue history's.
-- A crashed sequencer's archive lacks up to 5 s, so its Raft log is applied too (`internal/sequencer/remains.go`). Committed batches come from whoever has them, and survivors that differ are an error. After those comes the rest of the best Raft log, as in an election, since a follower hears late that a record is committed.
+- A crashed sequencer's archive lacks up to 5 s, so its Raft log is applied too (`internal/sequencer/raftstore/remains.go`). Committed batches come from whoever has them, and survivors that differ are an error. After those comes the rest of the best Raft log, as in an election, since a follower hears late that a record is committed.
   A sequencer's teams replace the backup's if they are newer.
 - The last block may have gone on elsewhere, and an uncommitted record may have been replaced. So those blocks get the new log's name, and snapshots that reach into them are set aside. A repeated recovery with a better survivor replaces them.
 - If a survivor has more than anything leads up to, the recovery fails, unless it is given `--until-gap`.

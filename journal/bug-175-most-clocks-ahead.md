@@ -57,7 +57,7 @@ The last row and the fifth are the price. The rows come from the tests of `seque
 ### What the fix nearly broke
 - The first version measured the gap from the last stamp. After stamps had stepped back with wrong clocks, right clocks then seemed far ahead. It counts from the highest now.
 - A log that waited for mended clocks waited 30 s more, because each sequencer distrusts a step of its own clock. A step back before any stamp, or onto the reckoned time, is now believed at once.
-- `wasLeftBy`, in `sequencer/proof.go`, tells two branches of a log apart by how their times and blocks relate. While the time stands still that would call a lost branch a stray one, so it is not asked about such times.
+- `wasLeftBy`, in `sequencer/rejoin/examiner.go`, tells two branches of a log apart by how their times and blocks relate. While the time stands still that would call a lost branch a stray one, so it is not asked about such times.
 
 ### What is left
 If every sequencer restarts with most clocks ahead by less than an hour, less the outage, the log takes that. A new log takes any time. So does an operator whose own clock is as wrong.

@@ -8,7 +8,7 @@ Its heartbeats still arrived, so nobody stood against it. And it handed over onl
 Each record then needed two long round trips, one from the gateway and one to a quorum. So did each read of the log's end, and a poll of a filter makes four such calls in a row.
 
 ## Fix
-A leader gets the same slow answers whether its own links are slow, all are, or they are only busy with its records. Only in the first case does a change of leader help, so it compares (`sequencer/links.go`):
+A leader gets the same slow answers whether its own links are slow, all are, or they are only busy with its records. Only in the first case does a change of leader help, so it compares (`sequencer/handover/links.go`):
 
 1. Four times a second it sends an `Echo` over the connections that carry the records. The callee pings it back before it answers, since acknowledgements use another connection than records.
 2. If four in a row get no quorum within 0.1 s, it asks the followers that could take over to time a probe: an echo of 32 kB to a quorum, over new connections, the better of two. One that needs over 0.25 s declines.

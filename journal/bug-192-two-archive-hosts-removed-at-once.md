@@ -8,7 +8,7 @@ Both went, their folders were called needless, and old reads were "pruned". One 
 The command checks for another copy, and the leader did not know which one it had found.
 
 ## Fix
-The request names that node as its `Keeper`, as for a history node. The leader makes one change at a time, and refuses if the keeper is no longer on the list (`checkLeaving`, in `sequencer/roster.go`).
+The request names that node as its `Keeper`, as for a history node. The leader makes one change at a time, and refuses if the keeper is no longer on the list (`checkLeaving`, in `sequencer/roster/editor.go`).
 
 ## Tests
 `TestTwoArchiveHostsThatCountOnEachOtherDoNotBothGo` fails without the fix. The tester's case passed in two runs of two.

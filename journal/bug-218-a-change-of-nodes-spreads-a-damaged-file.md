@@ -17,7 +17,7 @@ The command believed its own file unless the log's list was newer. And the leade
 ## Fix
 The command states its settings when it connects, as a backup does, so no node answers one whose file has others. It says so after 30 s.
 
-Each request also has the command's list (`ChangeRequest.Known`). The leader refuses if a name has another role or group there, or, under the same version, is missing from its own or has another address (`checkKnown`, in `sequencer/roster.go`).
+Each request also has the command's list (`ChangeRequest.Known`). The leader refuses if a name has another role or group there, or, under the same version, is missing from its own or has another address (`checkKnown`, in `sequencer/roster/editor.go`).
 The error names the node and both files, since neither side can tell which is damaged.
 
 The same damage in both files is not seen. Nor is a wrong name or address in the leader's, if the command's file has another version.

@@ -37,7 +37,7 @@ That test can't pass under any rule. An earlier release wrote the same record wh
 To keep the quota in the folder from the first start on does not help, as the edit comes before that start. The relay's archive has the old batches, and is what stops the log as forked.
 
 ## Both quotas are tried
-**Fix** (`sequencer/anonymous.go`). Entries show only whether the quota allows deployments, and under rules 1 not even that. Each record has the hash of an earlier batch.
+**Fix** (`sequencer/raftstore/anonymous.go`). Entries show only whether the quota allows deployments, and under rules 1 not even that. Each record has the hash of an earlier batch.
 So a sequencer without a snapshot first derives its stored records with the file's answer. If that contradicts a record, its memo or its archive's end, and the other answer contradicts none, it takes the other. `weft recover` does the same, by the records.
 
 **Tests.** `TestFaultsAsTheSecondReleaseIsLeft` begins a log with the second release's binary, and stops as forked without the fix. `TestAnEarlierReleasesQuotaIsToldByItsHashes` has both edits and both kinds of evidence.

@@ -150,7 +150,7 @@ A tester who had not written those two fixes found no fault in them, but one in 
 ## Pledges: a reboot beside a dead sequencer
 The argument above has two stories that B and C can't tell apart. But if A has been down for a while, they have had time to rule the first one out.
 
-**Fix** (`consensus/pledge.go`, `sequencer/notaries.go`). A voter that hears only a bare quorum *pledges* to take no Raft message from the absent voters. The others of that quorum hold the pledge.
+**Fix** (`consensus/pledge.go`, `sequencer/rejoin/notaries.go`). A voter that hears only a bare quorum *pledges* to take no Raft message from the absent voters. The others of that quorum hold the pledge.
 It names their lives and counts, as a memo does; the pledger's term and last record; and some lives of other nodes, its *notaries*. Each notary remembers, in its process alone, which life first *spent* the pledge there.
 
 - To end the pledge, as when A is heard again, the pledger spends it at **any one** notary. The holders are notaries too.

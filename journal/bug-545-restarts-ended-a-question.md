@@ -10,7 +10,7 @@ One new leader then asked about the *time* instead, which it does only once the 
 A leader asked the other nodes only if it knew that most sequencers had restarted. It learnt that from their surveys, and kept it in memory. The sequencer that restarts last sees no survey but its own, so it took the others for ones that had kept running.
 
 ## Fix
-**A process that has not seen the log grow is in doubt** (`sequencer/standstill.go`), so it asks the other nodes before it leads. It still waits for nobody if most sequencers' machines have kept running.
+**A process that has not seen the log grow is in doubt** (`sequencer/rejoin/standstill.go`), so it asks the other nodes before it leads. It still waits for nobody if most sequencers' machines have kept running.
 
 | Option | |
 |---|---|

@@ -7,7 +7,7 @@ Most sequencers come back with old disks, which is more than the promises cover,
 It stops when the first such node is heard. A host that was only paused can answer a read from its own branch in the moment before that.
 
 ## Fix
-Each sequencer keeps a second [memo](bug-49-a-majority-waits-for-a-dead-sequencer.md) in its machine's memory (`sequencer/witness.go`). It has the proof of the newest batch with a transaction that was applied there, and is written before anybody hears of that batch.
+Each sequencer keeps a second [memo](bug-49-a-majority-waits-for-a-dead-sequencer.md) in its machine's memory (`sequencer/rejoin/proofmemo.go`). It has the proof of the newest batch with a transaction that was applied there, and is written before anybody hears of that batch.
 A leader that canvasses, as it does after most sequencers have restarted, is shown these proofs too, and judges them like any other. So the log stops, and goes on again once newer disks are put back. Consensus is unchanged.
 
 Batches without a transaction are left out. Otherwise a log that had gone back, and had made only empty blocks before it was stopped, would refuse the right disks. So the memo does not notice the loss of only empty blocks, or of a change of teams or nodes.
@@ -50,7 +50,7 @@ The marked test became `TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsRet
 ## Waiting for the other nodes
 A reviewer of the known limits noted that a leader opened the log after one second, even if nobody at all had answered. That is the likely case: the sequencers are started first.
 
-**Fix.** Unless most voters' machines have kept running since the log last grew, a leader now waits while most of the hosts, relays and history nodes are silent (`sequencer/keepers.go`). Only those count that it knows to have followed the log.
+**Fix.** Unless most voters' machines have kept running since the log last grew, a leader now waits while most of the hosts, relays and history nodes are silent (`sequencer/rejoin/keepers.go`). Only those count that it knows to have followed the log.
 It does not wait for one group alone, which answers the objection from P5, nor for history or the relays alone. `weft node give-up` takes their names too.
 
 **Test.** `TestAfterARebootTheLogWaitsForMostNodesThatKeepData` fails without the fix.
@@ -105,7 +105,7 @@ P5 demands that such a network goes on. A node that starts only after the canvas
 ## History must answer
 A reviewer noted that the log opened once half of the nodes had answered, and never waited for history, which has all but the last moments and is no group.
 
-**Fix** (`sequencer/keepers.go`). The leader now needs half of the history nodes as well as half of all. Or only one kind of node is missing, and some other has answered. Otherwise it [asks](asking-the-operator.md).
+**Fix** (`sequencer/rejoin/keepers.go`). The leader now needs half of the history nodes as well as half of all. Or only one kind of node is missing, and some other has answered. Otherwise it [asks](asking-the-operator.md).
 
 | Rule | |
 |---|---|

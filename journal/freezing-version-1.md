@@ -18,7 +18,7 @@ Most stored types are MessagePack tuples, so one more field also makes the old b
 | Demand a clean stop, with a last snapshot | no old rules at all | A network that crashed, and a survivor's Raft log in a recovery, could not be read |
 | **A frozen copy of the machine, converted once** | the live machine has no branch for version 1 | a copy of the rules, and one upgrade with all nodes stopped |
 
-The last was taken. `model/version1` imports nothing live, and a lint keeps it so. `sequencer/derive.go` gives records of version 1 to the frozen machine, and the live machine takes over its state at the first later record.
+The last was taken. `model/version1` imports nothing live, and a lint keeps it so. `sequencer/derive/derive.go` gives records of version 1 to the frozen machine, and the live machine takes over its state at the first later record.
 
 The frozen machine makes no replies, since nobody waits for an old record. It makes no snapshots either: no new record of version 1 can come, so the old ones are bounded, and the first snapshot after the switch replaces them.
 It skips the filters' cursors. They alter no batch, and the release kept the filters themselves in the gateways' memory, so none outlives a stop of all nodes.

@@ -18,9 +18,9 @@ None of them measured speed, so a leader or a lane with a twentieth of a core ke
 | `txpool`: brakes | 500, 100 ms; 1, 3, 10 s; two for the rate | admission | 68, 120 | `brakes_test.go` | Left |
 | `txpool`: roll call | 1 s | gaps in nonces | 150 | `txpool`'s tests of missing nonces | Left |
 | `txpool`: the lane's link | 400, 600 ms; 1, 1.2, 2, 2, 4.6, 8 s | offers | 40, 185 | `links_test.go` | Left |
-| `sequencer/fitness.go` | 3 s, and three of 1 s | hand-over, readiness | 38, 46, 81 | `fitness_test.go` | Left, and now also reads the table |
+| `sequencer/handover/judge.go` | 3 s, and three of 1 s | hand-over, readiness | 38, 46, 81 | `fitness_test.go` | Left, and now also reads the table |
 | `peers/hail.go` | 250 ms, 1.5 s | hand-over | 82 | `TheLeadGoesWhereMostGatewaysReach` | Left |
-| `sequencer/links.go` | 100, 250, 250 ms; 2, 5, 30 s | hand-over | 186, 215 | `slow_link_test.go` | Left |
+| `sequencer/handover/links.go` | 100, 250, 250 ms; 2, 5, 30 s | hand-over | 186, 215 | `slow_link_test.go` | Left |
 | `consensus/slowlinks.go`, `rpc/arrival.go` | 3 s, 50 ms | elections | 172, 211, 253 | `ASlowLeaderIsBorne…` | Left |
 | `chain/rebuild.go` | 750 ms, 5 s | searches for events | | `rebuilt_test.go` | Left; its pings are the table's |
 | `gateway/hosts.go`; `peers/leader.go` | 1 s; 100, 15 ms | readiness; finding the leader | | `hosts_test.go`, `leader_test.go` | Left |

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -12,14 +11,14 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/sequencer/consensus"
-	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/raftlog"
+	"weft.dev/weft/internal/sequencer/raftstore"
+	"weft.dev/weft/internal/sequencer/rejoin"
 )
 
 // Sequencers that have no snapshot yet derive every batch again at a start.
@@ -49,22 +48,6 @@ func TestAnEditOfTheAnonymousQuotaChangesNoBatch(t *testing.T) {
 	}
 }
 
-func TestASequencerThatDerivesARecordInAnotherWayThanBeforeStops(t *testing.T) {
-	before := protocol.Proof{Log: 1, Seq: 7, Block: 3, Time: 9, Tenure: 5, Hash: 100}
-	var w witness
-	w.proof.Store(&before)
-	otherHash, otherLeader, otherLog := before, before, before
-	otherHash.Hash = 101
-	otherLeader.Hash, otherLeader.Tenure = 101, 7
-	otherLog.Hash, otherLog.Log = 101, 3
-	if err := w.check(otherHash); !errors.Is(err, entry.ErrFork) {
-		t.Errorf("another batch from the same record: %v", err)
-	}
-	if err := errors.Join(w.check(before), w.check(otherLeader), w.check(otherLog)); err != nil {
-		t.Error(err)
-	}
-}
-
 // A sequencer without a snapshot derives its batches again at each start. The second release put the anonymous quota in no record.
 func TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord(t *testing.T) {
 	if clocktest.Run(t, TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord) {
@@ -74,9 +57,9 @@ func TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord(t *testing.T) {
 	g := newGroup(t, cluster.Shape{Sequencers: 1}, RunUncompacted)
 	g.submit(1)
 	g.Stop(name)
-	folder := nodetest.Dir + "/" + raftFolder
+	folder := nodetest.Dir + "/" + raftstore.RaftFolder
 	stored, err := raftlog.Peek(g.FS(name), folder)
-	if err != nil || goesByFile(stored) {
+	if err != nil || raftstore.GoesByFile(stored) {
 		t.Fatalf("this release's young log goes by the file, or can't be read: %v", err)
 	}
 
@@ -94,7 +77,7 @@ func TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord(t *testing.T) {
 		t.Fatal(err)
 	}
 	log.Close()
-	if err := vfs.CopyAcrossFS(g.FS(name), nodetest.Dir+"/"+notesFile, disk, nodetest.Dir+"/"+notesFile); err != nil {
+	if err := vfs.CopyAcrossFS(g.FS(name), nodetest.Dir+"/"+rejoin.NotesFile, disk, nodetest.Dir+"/"+rejoin.NotesFile); err != nil {
 		t.Fatal(err)
 	}
 	g.restart(name, disk)
@@ -111,24 +94,4 @@ func TestAYoungLogOfTheSecondReleaseStartsOnlyOnTheOperatorsWord(t *testing.T) {
 func secondReleasesRecord(requests ...*protocol.SubmitRequest) []byte {
 	data, _ := (&protocol.Proposal{Rules: compat.Version2, WallMs: time.Now().UnixMilli(), Requests: requests}).MarshalMsg(nil)
 	return data
-}
-
-func TestOnlyALogThatHasNoRecordOfTheQuotaGoesByTheFile(t *testing.T) {
-	opening := order.New(new(cluster.File)).Opening()
-	oneLimit := &protocol.SubmitRequest{Team: &protocol.TeamChange{Name: cluster.Anonymous, Deploy: new(true)}}
-	bare := []*pb.Entry{{}, {Data: secondReleasesRecord()}, {Data: secondReleasesRecord(opening)}}
-	for what, c := range map[string]struct {
-		stored consensus.Stored
-		goes   bool
-	}{
-		"an empty one":                   {consensus.Stored{}, false},
-		"one that a later release began": {consensus.Stored{Entries: bare[2:]}, false},
-		"one that it went on with":       {consensus.Stored{Entries: bare}, true},
-		"one that first changes a limit": {consensus.Stored{Entries: []*pb.Entry{{Data: secondReleasesRecord(oneLimit)}}}, true},
-		"one with a snapshot":            {consensus.Stored{Entries: bare, Snapshot: &pb.Snapshot{Data: []byte{1}}}, false},
-	} {
-		if goesByFile(c.stored) != c.goes {
-			t.Errorf("%s goes by the file: %t", what, !c.goes)
-		}
-	}
 }

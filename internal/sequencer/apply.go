@@ -3,7 +3,6 @@ package sequencer
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +16,9 @@ import (
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/derive"
+	"weft.dev/weft/internal/sequencer/feed"
+	"weft.dev/weft/internal/sequencer/rejoin"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -74,39 +76,13 @@ type snapshot struct {
 	roster  protocol.Roster
 }
 
-// A snapshot is the table's files, the machine, the roster, where that begins, and the version of all this.
-func (s *snapshot) encode(files table.Files) []byte {
-	machine := append(files.Append(nil), s.machine()...)
-	data, _ := s.roster.MarshalMsg(stored.Begin(machine)) // it was decoded from the same form
-	return append(binary.BigEndian.AppendUint64(data, uint64(len(machine))), byte(compat.Written))
-}
-
-// snapshotParts are what encode joins. They have been joined in the same way in every version.
-type snapshotParts struct {
-	version         compat.Version
-	files           table.Files
-	machine, roster []byte
-}
-
-func splitSnapshot(data []byte) (parts snapshotParts, err error) {
-	parts.version = compat.Version(data[len(data)-1])
-	if err := compat.SequencerSnapshot.Check(parts.version); err != nil {
-		return parts, err
-	}
-	end := len(data) - 9
-	if end < 0 || binary.BigEndian.Uint64(data[end:]) > uint64(end) {
-		return parts, compat.UnknownShape(errors.New("the snapshot has no roster"))
-	}
-	split := binary.BigEndian.Uint64(data[end:])
-	parts.roster = data[split:end]
-	parts.files, parts.machine, err = table.CutFiles(data[:split])
-	return parts, err
-}
-
-// An applier turns committed records into batches and replies. The deriver, and the last five fields, belong to the stage of the rules.
+// An applier turns committed records into batches and replies. The Deriver, and the last five fields, belong to the stage of the rules.
+//
+// It applies every committed record once, in Raft's order, and fails at a gap. A read sees all the records that were queued before it.
+// A batch reaches the proof memo before any read can show it, and the relay and the feed before its requests get their replies.
 type applier struct {
 	compaction
-	deriver
+	*derive.Deriver
 	pipeline  pipeline
 	s         *sequencer
 	relay     *relay.Relay
@@ -131,18 +107,18 @@ type applier struct {
 }
 
 func newApplier(s *sequencer, embedded *relay.Relay, c compaction) *applier {
-	a := &applier{compaction: c, deriver: deriver{file: s.env.Cluster, table: s.table}, s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
+	a := &applier{compaction: c, Deriver: derive.New(s.Env.Cluster, s.table), s: s, relay: embedded, tasks: make(chan task, maxBacklog), snapshots: make(chan snapshot, 1)}
 	a.anchor.Store(new(anchor))
 	p := &a.pipeline
 	p.open(a.decode, a.apply, a.publish)
-	s.env.MeasureLoop("decode", p.decode.meter.busy)
-	s.env.MeasureLoop("rules", p.rules.meter.busy)
-	s.env.MeasureLoop("publish", p.publish.meter.busy)
+	s.Env.MeasureLoop("decode", p.decode.meter.busy)
+	s.Env.MeasureLoop("rules", p.rules.meter.busy)
+	s.Env.MeasureLoop("publish", p.publish.meter.busy)
 	return a
 }
 
 func (a *applier) run() error {
-	for ctx := a.s.ctx; ; {
+	for ctx := a.s.Ctx; ; {
 		select {
 		case t := <-a.tasks:
 			if err := a.do(ctx, t); ctx.Err() != nil {
@@ -199,7 +175,7 @@ func (a *applier) notRestored() string {
 func (a *applier) restore(data []byte) error {
 	a.snapshotAt, a.bytes, a.roster = time.Now(), 0, protocol.Roster{}
 	a.overfull.Store(false)
-	roster, err := a.load(data)
+	roster, err := a.Load(data)
 	if err != nil {
 		return err
 	}
@@ -211,19 +187,19 @@ func (a *applier) restore(data []byte) error {
 	if err := a.applyRoster(roster); err != nil { // first, so that the relay fetches only from its own log
 		return err
 	}
-	a.relay.Need(a.head().Seq) // no record of this node's gives those batches again
+	a.relay.Need(a.Head().Seq) // no record of this node's gives those batches again
 	return nil
 }
 
 // advance notes the machine's new head, before anything is answered from it.
 func (a *applier) advance() {
-	a.s.env.FollowRules(a.head().Rules)
-	a.mayPledge.Store(a.head().Rules.Has(compat.Pledges))
-	if a.frozen != nil {
+	a.s.Env.FollowRules(a.Head().Rules)
+	a.mayPledge.Store(a.Head().Rules.Has(compat.Pledges))
+	if a.IsFrozen() {
 		return
 	}
 	most := cmp.Or(a.unfinishedBytes, mostUnfinishedBytes)
-	all, void := a.machine.UnfinishedBytes()
+	all, void := a.Live().UnfinishedBytes()
 	a.crowded.Store(all > most)
 	a.swamped.Store(all > most && all-void > most/exactShare || all > 2*most)
 }
@@ -237,73 +213,81 @@ func (a *applier) applyRoster(data []byte) error {
 		return nil // a leader may name the log again before it has applied the first name
 	}
 	a.roster = roster
-	if err := a.s.env.Learn(&roster); err != nil || roster.Log == 0 {
+	if err := a.s.Env.Learn(&roster); err != nil || roster.Log == 0 {
 		return err
 	}
 	a.rosterAt = time.Now()
-	a.s.proofs.named.Store(&namedRoster{roster, a.head().Time})
-	a.s.notes.change(func(n *notes) { n.MayFound = false })
+	a.s.examiner.NoteRoster(roster, a.Head().Time)
+	a.s.notes.Change(func(n *rejoin.Notes) { n.MayFound = false })
 	return nil
+}
+
+// decode is the first stage.
+func (a *applier) decode(j *job) error {
+	if j.reads != nil {
+		return nil
+	}
+	return a.Decode(&j.Record, j.record.Data)
 }
 
 // apply is the stage of the rules: it does all that needs the machine.
 func (a *applier) apply(j *job) (err error) {
 	if j.reads != nil {
 		for _, read := range j.reads {
-			read(a.live(), nil)
+			read(a.Live(), nil)
 		}
 		return nil
 	}
-	before := a.head().Position
-	if err := a.derive(j); err != nil {
+	before := a.Head().Position
+	if err := a.Derive(&j.Record, j.record.Data); err != nil {
 		return err
 	}
 	a.advance()
 	a.needApplied(j.record.Index, protocol.IsIrreplaceable(j.record.Data))
-	if j.header.Last > before || len(j.header.Teams) > 0 || a.rosterChanged { // here, since a read may show the batch before it is published
+	if j.Header.Last > before || len(j.Header.Teams) > 0 || a.rosterChanged { // here, since a read may show the batch before it is published
 		a.rosterChanged = false
-		proof := protocol.ProofOf(j.header)
+		proof := protocol.ProofOf(j.Header)
 		proof.Log, proof.Roster = a.roster.Log, a.roster.Revision()
-		if err := a.s.witness.check(proof); err != nil {
+		if err := a.s.proofMemo.Check(proof); err != nil {
 			return err
 		}
-		a.s.witness.note(proof)
+		a.s.proofMemo.Note(proof)
 	}
-	if j.isVersion1 {
+	if j.IsVersion1 {
 		return nil
 	}
-	a.moving.Store(a.machine.Moving())
-	a.noteProgress(&j.decoded)
-	a.bytes += max(len(j.record.Data), j.decoded.UncompressedBytes())
+	a.moving.Store(a.Live().Moving())
+	a.noteProgress(&j.Decoded)
+	a.bytes += max(len(j.record.Data), j.Decoded.UncompressedBytes())
 	a.maybeSnapshot(j.record)
 	return nil
 }
 
 // publish is the last stage: it joins the batch, gives it to the relay and the feed, and then replies.
 func (a *applier) publish(j *job) error {
-	if j.header == nil {
+	if j.Header == nil {
 		return nil
 	}
-	batch := j.batch()
+	batch := j.Batch()
 	a.relay.Append(batch)
-	if j.isVersion1 { // nobody waits for such a record
+	if j.IsVersion1 { // nobody waits for such a record
 		return nil
 	}
 	// Before the replies, and on followers too: the next leader will be asked for the batch's outputs.
-	a.s.reportConflicts(a.s.feed.Add(slices.Collect(j.decoded.WellFormed), batch))
+	a.s.reportConflicts(a.s.feed.Add(slices.Collect(j.Decoded.WellFormed), batch))
 	if r := j.round; r != nil {
 		for i, call := range r.submits {
-			if j.replies[i] == nil {
+			if j.Replies[i] == nil {
 				call.reply(nil, errMalformed)
 			} else {
-				a.s.feed.TellInputs(call.request, j.replies[i])
-				call.reply(j.replies[i], nil)
+				a.s.feed.TellInputs(call.request, j.Replies[i])
+				call.reply(j.Replies[i], nil)
 			}
 		}
 		a.s.inbox.release(r)
 		a.s.metrics.commit.Observe(time.Since(r.started).Seconds())
 	}
-	a.s.metrics.noteBatch(batch, j.replies)
+	a.s.metrics.noteBatch(batch, j.Replies)
 	return nil
 }
 
@@ -317,11 +301,11 @@ func (a *applier) maybeSnapshot(after consensus.Record) {
 	if a.saving.Load() || a.bytes < a.afterBytes && time.Since(a.snapshotAt) < a.after {
 		return
 	}
-	if encode := a.machine.Snapshot(); encode != nil {
+	if encode := a.Live().Snapshot(); encode != nil {
 		a.overfull.Store(false)
 		a.saving.Store(true)
 		a.snapshotAt, a.bytes, after.Data = time.Now(), 0, nil
-		a.snapshots <- snapshot{after, a.machine.Head().Seq, encode, a.s.table.Freeze(), a.roster}
+		a.snapshots <- snapshot{after, a.Live().Head().Seq, encode, a.s.table.Freeze(), a.roster}
 	}
 }
 
@@ -332,19 +316,19 @@ func (a *applier) saveSnapshots() error {
 		var next snapshot
 		select {
 		case next = <-a.snapshots:
-		case <-s.ctx.Done():
+		case <-s.Ctx.Done():
 			return nil
 		}
-		files, err := next.table(s.ctx)
-		if errors.Is(err, table.ErrSuperseded) || s.ctx.Err() != nil {
+		files, err := next.table(s.Ctx)
+		if errors.Is(err, table.ErrSuperseded) || s.Ctx.Err() != nil {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if a.relay.AwaitDurable(s.ctx, next.seq) != nil {
+		if a.relay.AwaitDurable(s.Ctx, next.seq) != nil {
 			return nil
 		}
-		data, after := next.encode(files), next.after
+		data, after := derive.EncodeSnapshot(files, next.machine(), &next.roster), next.after
 		if err := s.log.SaveSnapshot(&pb.Snapshot{Metadata: after.Metadata(), Data: data}); err != nil {
 			return err
 		}
@@ -353,6 +337,14 @@ func (a *applier) saveSnapshots() error {
 		}
 		s.metrics.snapshots.Inc()
 		s.metrics.snapshotBytes.Set(float64(len(data)))
-		s.post(func() { s.compact(after, a.compaction) })
+		s.Post(func() { s.compact(after, a.compaction) })
+	}
+}
+
+// reportConflicts alerts the operator. It stops no node, since only hosts can tell which settlement is right.
+func (s *sequencer) reportConflicts(conflicts []feed.Conflict) {
+	if len(conflicts) > 0 {
+		s.metrics.conflicts.Add(float64(len(conflicts)))
+		s.Env.Log.Error("a node's settlement differs from the entry's settlement in the log", "suspect", conflicts[0].Node, "position", conflicts[0].Position, "count", len(conflicts))
 	}
 }

@@ -10,8 +10,8 @@ import (
 func (s *sequencer) serveCursors() {
 	serveRead(s, protocol.ReadFilter, (*order.Machine).Filter)
 	serveRead(s, protocol.ReadCursor, (*order.Machine).Cursor)
-	protocol.InstallFilter.HandleInline(s.env.Server, s.changeCursor)
-	protocol.ChangeCursor.HandleInline(s.env.Server, s.changeCursor)
+	protocol.InstallFilter.HandleInline(s.Env.Server, s.changeCursor)
+	protocol.ChangeCursor.HandleInline(s.Env.Server, s.changeCursor)
 }
 
 func (s *sequencer) changeCursor(_ context.Context, change *protocol.CursorChange, reply func(*protocol.FilterCursor, error)) {

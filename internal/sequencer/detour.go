@@ -35,7 +35,7 @@ type detour struct {
 }
 
 func (s *sequencer) serveDetours() {
-	protocol.Detour.Handle(s.env.Server, (&detours{network: s.env.Network}).serve)
+	protocol.Detour.Handle(s.Env.Server, (&detours{network: s.Env.Network}).serve)
 }
 
 func (all *detours) serve(connection context.Context, request *protocol.DetourRequest) (reply *protocol.DetourReply, err error) {

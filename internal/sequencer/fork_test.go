@@ -15,7 +15,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/consensus"
+	"weft.dev/weft/internal/sequencer/derive"
 )
 
 func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
@@ -51,10 +51,10 @@ func TestASequencerThatDerivesAnotherLogStops(t *testing.T) {
 func TestWhatANewerReleaseWroteIsNotDecoded(t *testing.T) {
 	next := byte(compat.Rules.Newest + 1)
 	const arrayOfNine = 0x99
-	if err := new(deriver).decode(&job{task: task{record: consensus.Record{Data: []byte{arrayOfNine, next, 0xff}}}}); !errors.Is(err, compat.ErrUnknown) {
+	if err := new(derive.Deriver).Decode(new(derive.Record), []byte{arrayOfNine, next, 0xff}); !errors.Is(err, compat.ErrUnknown) {
 		t.Errorf("a record: got %v", err)
 	}
-	if err := new(applier).restore([]byte{0xff, byte(compat.SequencerSnapshot.Newest + 1)}); !errors.Is(err, compat.ErrUnknown) {
+	if err := (&applier{Deriver: new(derive.Deriver)}).restore([]byte{0xff, byte(compat.SequencerSnapshot.Newest + 1)}); !errors.Is(err, compat.ErrUnknown) {
 		t.Errorf("a snapshot: got %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 func TestRequestsGatherOnlyUnderLoad(t *testing.T) {
 	var g gathering
 	var stamp time.Duration
+	started := time.Now()
 	for _, c := range []struct {
 		bytesEachMs       int
 		idle, uncommitted time.Duration

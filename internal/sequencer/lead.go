@@ -3,7 +3,6 @@ package sequencer
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftloop"
 )
 
 const (
@@ -27,7 +27,6 @@ const (
 )
 
 var (
-	errNotLeader = rpc.Errorf(rpc.NotLeader, "this sequencer does not lead")
 	errMalformed = rpc.Errorf(rpc.Invalid, "the request's settlements or submissions are malformed, so it had no effect")
 	errDeposed   = rpc.Errorf(rpc.Failed, "the sequencer lost the lead; the request may yet be applied")
 )
@@ -68,9 +67,9 @@ func (in *inbox) add(put func()) error {
 	defer in.mu.Unlock()
 	switch {
 	case !in.open:
-		return errNotLeader
+		return raftloop.ErrNotLeader
 	case in.bytes > openBytes || len(in.reads) > maxReads:
-		return rpc.Errorf(rpc.NotReady, "%v", errBusy)
+		return rpc.Errorf(rpc.NotReady, "%v", raftloop.ErrBusy)
 	}
 	put()
 	select {
@@ -151,12 +150,12 @@ func (in *inbox) fail(r *round, err error) {
 }
 
 func (s *sequencer) serveClients() {
-	protocol.Submit.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
+	protocol.Submit.HandleInline(s.Env.Server, func(ctx context.Context, request *protocol.SubmitRequest, reply func(*protocol.SubmitReply, error)) {
 		if request.Move != nil || request.Team != nil || request.Refusals != nil || request.Credits != nil || request.Cursor != nil { // those have methods of their own, which say who may call
 			reply(nil, rpc.Errorf(rpc.Denied, "a submission may not change places, teams, their accounts or filters"))
 			return
 		}
-		if err := cmp.Or(s.vetCaller(ctx), s.checkTrust(request.Trust)); err != nil {
+		if err := cmp.Or(s.examiner.VetCaller(ctx), s.checkTrust(request.Trust)); err != nil {
 			reply(nil, err)
 			return
 		}
@@ -169,19 +168,19 @@ func (s *sequencer) serveClients() {
 	})
 	serveRead(s, protocol.Latest, func(m *order.Machine, _ *protocol.None) *protocol.Head {
 		head := m.Head()
-		head.Roster = s.env.Network.Revision()
+		head.Roster = s.Env.Network.Revision()
 		return &head
 	})
 	serveRead(s, protocol.LatestRoster, func(*order.Machine, *protocol.None) *protocol.Roster {
-		roster, _ := s.env.Roster()
+		roster, _ := s.Env.Roster()
 		return &roster
 	})
 	s.serveCursors()
 	serveRead(s, protocol.Orphans, (*order.Machine).Orphans)
 	serveRead(s, protocol.Nonces, s.nonces)
-	protocol.PeekNonces.HandleInline(s.env.Server, s.peekNonces)
-	protocol.Updates.Handle(s.env.Server, s.updates)
-	protocol.Outputs.HandleInline(s.env.Server, s.outputs)
+	protocol.PeekNonces.HandleInline(s.Env.Server, s.peekNonces)
+	protocol.Updates.Handle(s.Env.Server, s.updates)
+	protocol.Outputs.HandleInline(s.Env.Server, s.outputs)
 }
 
 // submit calls reply once the request is saved and applied. The reply's Admissions are good only during that call.
@@ -204,7 +203,7 @@ func (s *sequencer) nonces(m *order.Machine, request *protocol.NoncesRequest) *p
 
 // peekNonces answers from what has been applied, without asking a quorum whether this node still leads.
 func (s *sequencer) peekNonces(ctx context.Context, request *protocol.NoncesRequest, reply func(*protocol.NoncesReply, error)) {
-	if err := s.vetCaller(ctx); err != nil {
+	if err := s.examiner.VetCaller(ctx); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -219,17 +218,17 @@ func (s *sequencer) peek(r read) error {
 	case s.applier.tasks <- task{reads: []read{r}}:
 		return nil
 	default:
-		return rpc.Errorf(rpc.NotReady, "%v", errBusy)
+		return rpc.Errorf(rpc.NotReady, "%v", raftloop.ErrBusy)
 	}
 }
 
 // serveRead answers a method from a state that holds all that was saved before the call.
 func serveRead[Request, Reply any](s *sequencer, method *rpc.Method[Request, Reply], answer func(*order.Machine, *Request) *Reply) {
-	method.HandleInline(s.env.Server, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
+	method.HandleInline(s.Env.Server, func(ctx context.Context, request *Request, reply func(*Reply, error)) {
 		caller, proof := rpc.CallerName(ctx), peers.CallerProof(ctx)
 		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err == nil {
-				err = s.vet(caller, proof) // only now: a follower's relay may have been quicker than the applier
+				err = s.examiner.Vet(caller, proof) // only now: a follower's relay may have been quicker than the applier
 			}
 			if err != nil {
 				reply(nil, err)
@@ -268,62 +267,25 @@ type confirmation struct {
 }
 
 func (s *sequencer) stepUp() {
-	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed(), seededAt: s.env.Network.Revision()}
+	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed(), seededAt: s.Env.Network.Revision()}
 	s.metrics.leader.Set(1)
 	s.prepare()
-}
-
-// prepare has a new leader take calls once it has applied all that came before,
-// the log has a name, nobody is known to have seen more of it, and its time is known. Until then, each tick tries again.
-func (s *sequencer) prepare() {
-	l := s.lead
-	if l.checking || s.notes.read().Loss != nil {
-		return
-	}
-	l.checking = true
-	put(s.ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
-		named, seq, stamps, opening := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m), m.Opening()
-		anonymous := m.AnonymousQuota()
-		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
-		s.post(func() {
-			switch l.checking = false; {
-			case s.lead != l || s.notes.read().Loss != nil:
-			case named && s.inDoubt() && !l.canvassed:
-				l.checking = true
-				go s.canvassAsLeader(l)
-			case seq < s.relayedSeq:
-				s.lost = fmt.Sprintf("the Raft log ends at batch %d, but this node has relayed batch %d: every sequencer has lost "+
-					"saved transactions, and to go on would contradict them", seq, s.relayedSeq)
-			case !named:
-				_ = s.nameLog() // it fails while the last try is under way
-			case s.leadClock(stamps):
-				l.open, l.rules = true, rules
-				s.inbox.openWith(opening)
-				if filed := s.env.Cluster.AnonymousQuota(); filed != anonymous {
-					s.env.Log.Info(`the anonymous quota is the log's, and not the cluster file's: change it with "weft team set anonymous"`, "file", filed, "log", anonymous)
-				}
-			case s.gap != nil:
-				l.checking = true
-				go s.canvassClocks(l)
-			}
-		})
-	}}})
 }
 
 func (s *sequencer) stepDown() {
 	s.inbox.close()
 	s.metrics.leader.Set(0)
 	s.clock.Follow()
-	s.env.Withdraw(protocol.TopicLogEnd)
+	s.Env.Withdraw(protocol.TopicLogEnd)
 	for _, r := range s.lead.rounds {
 		s.inbox.fail(r, errDeposed)
 	}
 	for s.inbox.waiting() {
 		r, _ := s.inbox.takeRound()
-		s.inbox.fail(r, errNotLeader)
+		s.inbox.fail(r, raftloop.ErrNotLeader)
 	}
 	for _, read := range append(s.lead.confirmed(s.readToken), s.inbox.takeReads()...) {
-		read(nil, errNotLeader)
+		read(nil, raftloop.ErrNotLeader)
 	}
 	s.lead, s.lost = nil, ""
 }
@@ -346,13 +308,13 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 		r, more = s.inbox.takeRound()
 		l.gathering.note(now, stamp, r.bytes)
 		r.proposal.WallMs, r.started = stamp.Milliseconds(), now
-		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.chain.last.Load()
-		r.proposal.Seed = l.seedAt(s.env.Network.Revision())
+		r.proposal.Rules, r.proposal.Tenure, r.proposal.Derived = l.rules, l.tenure, *s.applier.Chain().Last()
+		r.proposal.Seed = l.seedAt(s.Env.Network.Revision())
 		r.proposal.Full, r.proposal.Crowded = s.full() != "", s.applier.crowded.Load()
 		var err error
 		record := l.encoder.Encode(r.proposal)
-		if r.end, err = s.raft.Propose(record); err != nil {
-			s.inbox.fail(r, errNotLeader)
+		if r.end, err = s.Raft.Propose(record); err != nil {
+			s.inbox.fail(r, raftloop.ErrNotLeader)
 		} else {
 			l.rounds = append(l.rounds, r)
 			s.metrics.proposals.Inc()
@@ -395,7 +357,7 @@ func (s *sequencer) askQuorum(now time.Time, reads ...read) {
 	l := s.lead
 	s.readToken++
 	l.confirmations, l.askedAt = append(l.confirmations, confirmation{s.readToken, reads}), now
-	s.raft.Read(s.readToken)
+	s.Raft.Read(s.readToken)
 }
 
 // confirmed removes the reads that came before a token was given out.
@@ -405,4 +367,31 @@ func (l *leadership) confirmed(token uint64) (reads []read) {
 		l.confirmations = slices.Delete(l.confirmations, 0, 1)
 	}
 	return reads
+}
+
+func (s *sequencer) lastProposed() uint64 {
+	if rounds := s.lead.rounds; len(rounds) > 0 {
+		return rounds[len(rounds)-1].end.Index
+	}
+	return s.Status.Commit
+}
+
+// checkTrust turns down a request that may rest on the word of a node that has been removed.
+func (s *sequencer) checkTrust(t *protocol.Trust) error {
+	if t == nil {
+		return nil
+	}
+	// Only a leader that takes calls has applied every change, so only it may judge.
+	if !s.inbox.isOpen() {
+		return raftloop.ErrNotLeader
+	}
+	if revision := s.Env.Network.Revision(); t.Roster < revision {
+		return rpc.Errorf(rpc.Outdated, "the caller's list of nodes is at revision %d, and the log's at %d", t.Roster, revision)
+	}
+	for _, name := range t.Vouchers {
+		if s.Env.Network.Member(name) == nil {
+			return rpc.Errorf(rpc.Invalid, "the request has a transaction from %s, which has been removed", name)
+		}
+	}
+	return nil
 }

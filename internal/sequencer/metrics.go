@@ -96,3 +96,10 @@ func (m *metrics) noteBatch(batch *entry.PackedBatch, replies []*protocol.Submit
 		}
 	}
 }
+
+func (s *sequencer) reportTable() {
+	s.Env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_sequencer_table_bytes", Help: "The size of the table of nonces and code on disk."},
+		func() float64 { _, bytes := s.table.Size(); return float64(bytes) })
+	s.Env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_sequencer_table_runs", Help: "The files of that table. Merging keeps them to about ten."},
+		func() float64 { runs, _ := s.table.Size(); return float64(runs) })
+}

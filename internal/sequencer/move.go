@@ -8,29 +8,30 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/mover"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftloop"
 )
 
 func (s *sequencer) serveMoves() {
 	serveRead(s, protocol.Moves, (*order.Machine).Moves)
-	protocol.Move.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
+	protocol.Move.HandleInline(s.Env.Server, func(ctx context.Context, request *protocol.MoveRequest, reply func(*protocol.MoveReply, error)) {
 		if rpc.CallerRole(ctx) != cluster.Operator && (request.Page == nil || request.Cancel) {
 			reply(nil, rpc.Errorf(rpc.Denied, "only the operator may begin or cancel a move"))
 			return
 		}
 		if !s.inbox.isOpen() { // its list of nodes may be old
-			reply(nil, errNotLeader)
+			reply(nil, raftloop.ErrNotLeader)
 			return
 		}
-		if !request.Cancel && len(s.env.Network.Hosts(request.To)) == 0 {
+		if !request.Cancel && len(s.Env.Network.Hosts(request.To)) == 0 {
 			reply(nil, rpc.Errorf(rpc.Invalid, "there is no group %d", request.To))
 			return
 		}
-		if !request.Cancel && request.Page == nil && s.isClosed(request.To) {
+		if !request.Cancel && request.Page == nil && s.editor.IsClosed(request.To) {
 			reply(nil, rpc.Errorf(rpc.Invalid, "group %d is being removed", request.To))
 			return
 		}
 		if request.Page == nil && !request.Cancel {
-			if err := mover.CheckGenesis(s.env.Cluster.Genesis, request.Range); err != nil {
+			if err := mover.CheckGenesis(s.Env.Cluster.Genesis, request.Range); err != nil {
 				reply(nil, err)
 				return
 			}
@@ -68,6 +69,6 @@ func (s *sequencer) submitMove(request *protocol.MoveRequest, reply func(*protoc
 // driveMoves has the sequencers see each move to its end, whatever becomes of the operator who began it.
 // While the log is full, moves wait: their pages would use up the disks' reserve, even if they were refused.
 func (s *sequencer) driveMoves() error {
-	mover.Run(s.ctx, s.env.Network, s.env.Log, func() bool { return s.applier.moving.Load() && s.full() == "" }, s.leads.Load)
+	mover.Run(s.Ctx, s.Env.Network, s.Env.Log, func() bool { return s.applier.moving.Load() && s.full() == "" }, s.Leads.Load)
 	return nil
 }

@@ -27,7 +27,7 @@ func (s *sequencer) needWrites(writes []*consensus.Write) {
 
 // needApplied takes the record's index, since the applier's own may be ahead of the rules.
 func (a *applier) needApplied(index uint64, isIrreplaceable bool) {
-	seq := a.head().Seq
+	seq := a.Head().Seq
 	if isIrreplaceable {
 		a.s.log.Need(seq)
 	}

@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/derive"
+	"weft.dev/weft/internal/sequencer/raftloop"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -24,20 +23,7 @@ const (
 // A job is a task on its way through the pipeline. One goroutine has it at a time.
 type job struct {
 	task
-	// These are of a proposal, and are set by one stage after another.
-	decoded    order.Record
-	isVersion1 bool // so it has not been decoded
-	header     *entry.Batch
-	batch1     *entry.PackedBatch // only if isVersion1
-	replies    []*protocol.SubmitReply
-}
-
-// batch must be called once for each job that has a header.
-func (j *job) batch() *entry.PackedBatch {
-	if j.isVersion1 {
-		return j.batch1
-	}
-	return j.decoded.Batch()
+	derive.Record // if the task is a proposal
 }
 
 // A stage is one step of applying. It works on one job at a time, in the order of the log.
@@ -52,8 +38,8 @@ type meter struct {
 	total atomic.Int64
 }
 
-func (m *meter) begin()              { m.since.Store(int64(uptime())) }
-func (m *meter) end()                { m.total.Add(int64(uptime()) - m.since.Swap(0)) }
+func (m *meter) begin()              { m.since.Store(int64(raftloop.Uptime())) }
+func (m *meter) end()                { m.total.Add(int64(raftloop.Uptime()) - m.since.Swap(0)) }
 func (m *meter) busy() time.Duration { return time.Duration(m.total.Load()) }
 
 func (s *stage) do(j *job) error { return j.blame(s.measure(func() error { return s.work(j) })) }
@@ -97,7 +83,7 @@ func (p *pipeline) add(ctx context.Context, t task) error {
 		return err
 	}
 	if p.jobs > 0 || len(t.record.Data) >= shortRecordBytes {
-		p.jobs, p.bytes = p.jobs+1, p.bytes+j.decoded.Size()
+		p.jobs, p.bytes = p.jobs+1, p.bytes+j.Decoded.Size()
 		p.toRules <- j
 		return nil
 	}
@@ -121,7 +107,7 @@ func (p *pipeline) alone(ctx context.Context, work func() error) error {
 func (p *pipeline) takeEnded(ctx context.Context) error {
 	select {
 	case j := <-p.ended:
-		p.jobs, p.bytes = p.jobs-1, p.bytes-j.decoded.Size()
+		p.jobs, p.bytes = p.jobs-1, p.bytes-j.Decoded.Size()
 		p.keep(j)
 		return nil
 	case <-ctx.Done():
@@ -141,8 +127,9 @@ func (p *pipeline) newJob(t task) *job {
 }
 
 func (p *pipeline) keep(j *job) {
-	if j.decoded.Size() <= keepJobBytes {
-		j.task, j.header, j.batch1, j.replies = task{}, nil, nil, nil
+	if j.Decoded.Size() <= keepJobBytes {
+		j.task = task{}
+		j.Reset()
 		p.spare = append(p.spare, j)
 	}
 }

@@ -12,7 +12,10 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/detector"
+	"weft.dev/weft/internal/sequencer/handover"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftloop"
+	"weft.dev/weft/internal/sequencer/rejoin"
 )
 
 const (
@@ -39,8 +42,6 @@ type progress struct {
 	silent     *prometheus.GaugeVec
 }
 
-func uptime() time.Duration { return time.Since(started) }
-
 // A cause is a reason why a log may stand still. explain returns nothing unless it holds.
 type cause struct {
 	name    string
@@ -50,8 +51,8 @@ type cause struct {
 var causes = []cause{
 	{"followers", func(s *sequencer) string { return *s.progress.unconfirmed.Load() }},
 	{"disk", func(s *sequencer) string {
-		if since := time.Duration(s.progress.writer.since.Load()); since != 0 && uptime()-since > stuckAfter {
-			return fmt.Sprintf("a write to its disk has taken %v so far", (uptime() - since).Round(time.Second))
+		if since := time.Duration(s.progress.writer.since.Load()); since != 0 && raftloop.Uptime()-since > stuckAfter {
+			return fmt.Sprintf("a write to its disk has taken %v so far", (raftloop.Uptime() - since).Round(time.Second))
 		}
 		return ""
 	}},
@@ -62,7 +63,7 @@ var causes = []cause{
 		return ""
 	}},
 	{"not ready", func(s *sequencer) string {
-		if why := s.env.NotReady(); why != s.whyBehind() { // that is an effect
+		if why := s.Env.NotReady(); why != s.whyBehind() { // that is an effect
 			return why
 		}
 		return ""
@@ -72,11 +73,11 @@ var causes = []cause{
 func (s *sequencer) watchProgress() {
 	p := &s.progress
 	p.heardIn = map[string]uint64{}
-	p.appliedAt.Store(int64(uptime()))
+	p.appliedAt.Store(int64(raftloop.Uptime()))
 	p.unconfirmed.Store(new(string))
 	p.unlisted.Store(new([]string))
 	p.survey.Store(new(protocol.LogHealth))
-	s.env.OnHealth(func(health *protocol.HealthReply) {
+	s.Env.OnHealth(func(health *protocol.HealthReply) {
 		health.Log = new(*p.survey.Load())
 		health.Log.ClockErrorMs, health.Log.Unlisted = p.clockErrorMs.Load(), *p.unlisted.Load()
 		health.Log.StillMs, health.Log.Crowded = p.still().Milliseconds(), s.applier.crowded.Load()
@@ -86,27 +87,29 @@ func (s *sequencer) watchProgress() {
 			}
 		}
 	})
-	s.env.MeasureSpeed(s.ctx, func() entry.Position { return entry.Position(p.position.Load()) }, s.sampleSpeed)
-	s.env.MeasureLoop("raft", p.loop.busy)
+	s.Env.MeasureSpeed(s.Ctx, func() entry.Position { return entry.Position(p.position.Load()) }, s.sampleSpeed)
+	s.Env.MeasureLoop("raft", p.loop.busy)
 	s.measureProgress()
 }
 
 // sampleSpeed times the write and the applier's task that are under way. Followers have the same ones as the leader, so the times can be compared.
 func (s *sequencer) sampleSpeed() detector.Sample {
 	writingSince, applyingSince := s.progress.writer.since.Load(), s.applier.pipeline.workingSince()
-	sample := detector.Sample{HasWork: applyingSince != 0 || len(s.applier.tasks) > 0 || len(s.events) > 0}
+	sample := detector.Sample{HasWork: applyingSince != 0 || len(s.applier.tasks) > 0 || len(s.Events) > 0}
 	for _, since := range [...]int64{writingSince, applyingSince} {
 		if since != 0 {
-			sample.Waited = max(sample.Waited, uptime()-time.Duration(since))
+			sample.Waited = max(sample.Waited, raftloop.Uptime()-time.Duration(since))
 		}
 	}
 	return sample
 }
 
-func (p *progress) still() time.Duration { return uptime() - time.Duration(p.appliedAt.Load()) }
+func (p *progress) still() time.Duration {
+	return raftloop.Uptime() - time.Duration(p.appliedAt.Load())
+}
 
 func (s *sequencer) blame(c cause) string {
-	if !s.leads.Load() || s.progress.still() < stuckAfter {
+	if !s.Leads.Load() || s.progress.still() < stuckAfter {
 		return ""
 	}
 	return c.explain(s)
@@ -118,9 +121,9 @@ func (s *sequencer) noteFollowers() {
 	if s.lead != nil && len(s.lead.rounds) > 0 && s.progress.still() > stuckAfter/2 {
 		var names []string
 		index := s.lead.rounds[0].end.Index
-		for _, f := range s.raft.Followers() {
+		for _, f := range s.Raft.Followers() {
 			if f.Voter && f.Match < index {
-				names = append(names, s.nameOf(f.ID))
+				names = append(names, s.NameOf(f.ID))
 			}
 		}
 		if names != nil {
@@ -132,12 +135,12 @@ func (s *sequencer) noteFollowers() {
 
 // noteProgress follows each record that is applied.
 func (a *applier) noteProgress(proposal *order.Record) {
-	p, head, now := &a.s.progress, a.machine.Head(), uptime()
+	p, head, now := &a.s.progress, a.Live().Head(), raftloop.Uptime()
 	p.appliedAt.Store(int64(now))
 	p.position.Store(uint64(head.Position))
-	p.clockErrorMs.Store(a.s.env.Wall(time.Now()).Milliseconds() - max(proposal.WallMs, int64(head.Time)*1000))
+	p.clockErrorMs.Store(a.s.Env.Wall(time.Now()).Milliseconds() - max(proposal.WallMs, int64(head.Time)*1000))
 	if int64(head.Time) > proposal.WallMs/1000 {
-		a.s.notes.change(func(n *notes) { n.StoodAt = head.Time })
+		a.s.notes.Change(func(n *rejoin.Notes) { n.StoodAt = head.Time })
 	}
 	for request := range proposal.WellFormed {
 		p.heardIn[request.Gateway] = head.Block
@@ -146,10 +149,10 @@ func (a *applier) noteProgress(proposal *order.Record) {
 		return
 	}
 	log := &protocol.LogHealth{
-		Rules: head.Rules, RulesFrom: head.RulesFrom, Backlog: a.machine.Backlog(), SilentMs: map[string]int64{},
+		Rules: head.Rules, RulesFrom: head.RulesFrom, Backlog: a.Live().Backlog(), SilentMs: map[string]int64{},
 	}
 	p.silent.Reset()
-	for _, gateway := range a.s.env.Network.WithRole(cluster.Gateway) {
+	for _, gateway := range a.s.Env.Network.WithRole(cluster.Gateway) {
 		if p.heardIn[gateway.Name] == 0 {
 			p.heardIn[gateway.Name] = head.Block
 		}
@@ -174,7 +177,7 @@ func waitsFor(u *protocol.Unfinished) string {
 }
 
 func (s *sequencer) measureProgress() {
-	p, factory := &s.progress, s.env.Metrics
+	p, factory := &s.progress, s.Env.Metrics
 	options := func(name, help string) prometheus.GaugeOpts {
 		return prometheus.GaugeOpts{Name: "weft_sequencer_" + name, Help: help}
 	}
@@ -193,4 +196,25 @@ func (s *sequencer) measureProgress() {
 	surveyed("most_voids", "The most void attempts of one of those.", func(l *protocol.LogHealth) float64 { return float64(l.Backlog.MostVoid.Voids) })
 	p.oldest = factory.NewGaugeVec(options("oldest_unfinished_seconds", "The age of the oldest of those."), []string{"waits_for"})
 	p.silent = factory.NewGaugeVec(options("gateway_silent_seconds", "The time since a gateway's last request was applied."), []string{"gateway"})
+}
+
+// hangs says what has taken too long, or nothing. It waits for no other goroutine, since that may be the one that hangs.
+func (s *sequencer) hangs() string {
+	for _, work := range []struct {
+		since int64
+		what  string
+	}{{s.progress.writer.since.Load(), "a write to its Raft log"}, {s.applier.pipeline.workingSince(), "applying one record"}} {
+		if since := time.Duration(work.since); since != 0 && raftloop.Uptime()-since > handover.HangsAfter {
+			return fmt.Sprintf("its disk seems to hang: %s has taken %v so far", work.what, (raftloop.Uptime() - since).Round(time.Second))
+		}
+	}
+	return ""
+}
+
+// whyBehind is Lag.NotReady. But until it has seen the log grow, a sequencer could not vouch for its end if the next one restarted.
+func (s *sequencer) whyBehind() string {
+	if why := s.lag.NotReady(); why != "" || s.standstill.HasGrown() {
+		return why
+	}
+	return "catching up with the log: it has not grown since this sequencer started"
 }

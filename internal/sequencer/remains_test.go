@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // Another leader may have given the same version to another change, which a recovery must not take for older.
@@ -38,7 +39,7 @@ func TestTheRemainsTeamsLackAChangeThatWasNeverCommitted(t *testing.T) {
 	}
 	disk := g.disk(leader)
 
-	remains, err := ReadRemains(t.Context(), &node.Env{Cluster: g.File, FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)})
+	remains, err := raftstore.ReadRemains(t.Context(), &node.Env{Cluster: g.File, FS: disk, Dir: nodetest.Dir, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

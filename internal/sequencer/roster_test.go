@@ -58,12 +58,3 @@ func TestAListThatDiffersUnderOneVersionIsRefused(t *testing.T) {
 		}
 	}
 }
-
-// A node gets a lease only with the leader's revision, so one that has missed the revocation gets none.
-func TestARevocationRaisesTheRevision(t *testing.T) {
-	old := protocol.Roster{Log: 1, Version: 3}
-	c, err := planRevocation(old, 7)
-	if err != nil || c.roster.Revision() <= old.Revision() || c.roster.Version != old.Version {
-		t.Errorf("got %+v, %v", c, err)
-	}
-}

@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/sequencer/roster"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
@@ -21,22 +22,22 @@ const (
 func (s *sequencer) scrubTable() error {
 	var damage atomic.Pointer[string]
 	damage.Store(new(string))
-	s.env.ReadyUnless(func() string { return *damage.Load() })
-	for pause := scrubRest; wait.For(s.ctx, pause); {
+	s.Env.ReadyUnless(func() string { return *damage.Load() })
+	for pause := scrubRest; wait.For(s.Ctx, pause); {
 		began := time.Now()
-		err := s.table.Scrub(s.ctx, scrubStep)
+		err := s.table.Scrub(s.Ctx, scrubStep)
 		pause = min(max(10*time.Since(began), scrubRest), 30*scrubRest)
 		switch {
-		case s.ctx.Err() != nil:
+		case s.Ctx.Err() != nil:
 		case err == nil:
 			damage.Store(new(string))
 		case !errors.Is(err, table.ErrDamaged):
-			s.env.Log.Warn("a scrub could not read all of the table", "error", err)
+			s.Env.Log.Warn("a scrub could not read all of the table", "error", err)
 		default:
 			damage.Store(new(fmt.Sprintf("%v; it goes on until all the other sequencers are ready", err)))
-			s.env.Log.Error("the table is damaged", "error", err)
-			others := s.env.Network.Others(s.env.Network.WithRole(cluster.Sequencer))
-			if ready, _ := caughtUp(others, 0); ready == len(others) && ready >= 2 {
+			s.Env.Log.Error("the table is damaged", "error", err)
+			others := s.Env.Network.Others(s.Env.Network.WithRole(cluster.Sequencer))
+			if ready, _ := roster.CaughtUp(others, 0); ready == len(others) && ready >= 2 {
 				return err
 			}
 			pause = scrubRest

@@ -6,83 +6,79 @@
 //	          │ ▲
 //	          │ └─▶ writer (package raftlog)
 //	          ▼
-//	       applier: decode ─▶ rules (package order) ─▶ the embedded relay, the feed, replies
+//	       applier: decode ─▶ rules (packages derive, order) ─▶ the embedded relay, the feed, replies
 //	                            └─▶ snapshotter
 //
 // The loop owns the consensus.Node and the open calls; the applier owns the order.Machine.
+//
+// This package is that pipeline. The protocols around it are packages, which reach the loop through raftloop:
+// rejoin decides when a sequencer that has restarted may go on, handover when a leader resigns, and roster makes the changes of nodes.
 package sequencer
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/feed"
+	"weft.dev/weft/internal/sequencer/handover"
 	"weft.dev/weft/internal/sequencer/raftlog"
+	"weft.dev/weft/internal/sequencer/raftloop"
+	"weft.dev/weft/internal/sequencer/raftstore"
+	"weft.dev/weft/internal/sequencer/rejoin"
+	"weft.dev/weft/internal/sequencer/roster"
 	"weft.dev/weft/internal/sequencer/table"
 )
 
 const (
-	maxEvents = 4096
 	// If the disk or the applier is this many steps behind, the loop waits for it,
-	// falls silent, and so gives up the lead. It usually has by then: see fitness.
+	// falls silent, and so gives up the lead. It usually has by then: see package handover.
 	maxBacklog = 8192
 )
 
 type sequencer struct {
-	env     *node.Env
-	ctx     context.Context
-	log     *raftlog.Log
-	table   *table.Table
-	metrics *metrics
-	applier *applier
-	inbox   inbox
-	feed    feed.Feed
-	events  chan func() // run by the loop
-	writes  chan []*consensus.Write
-	leads   atomic.Bool // for the operator
-
-	turn     chan struct{} // held by whoever changes the roster
-	machines machines
+	*raftloop.Loop
+	log      *raftlog.Log
+	table    *table.Table
+	metrics  *metrics
+	applier  *applier
+	inbox    inbox
+	feed     feed.Feed
+	writes   chan []*consensus.Write
 	progress progress
-	notes    notebook
-	proofs   proofs
-	witness  witness
-	fitness  fitness
 	lag      node.Lag
 
-	recalledReckoning time.Duration // that of the last life on this machine that had one, or 0. It is set at the start
+	editor *roster.Editor
+	judge  *handover.Judge
+
+	notes      *rejoin.Notebook
+	proofMemo  *rejoin.ProofMemo
+	raftMemo   *rejoin.RaftMemo
+	standstill *rejoin.Standstill
+	examiner   *rejoin.Examiner
+	strangers  *rejoin.Strangers
+	notaries   *rejoin.Notaries
 
 	// The rest belongs to the loop.
-	raft         *consensus.Node
-	clock        *clock.Clock
-	gap          *clock.Gap // in the log's time, for which the present leader awaits the operator's word before it opens
-	status       consensus.Status
-	lead         *leadership // nil unless this node leads
-	readToken    uint64      // the last given to Raft, in any term
-	transport    transport
-	standstill   standstill
-	notarySearch notarySearch
-	memo         *memo.Memo
-	memoFailure  error
-	relayedSeq   uint64 // the end of the relay's log at the start
-	lost         string // why this leader must not go on
+	clock      *clock.Clock
+	gap        *clock.Gap  // in the log's time, for which the present leader awaits the operator's word before it opens
+	lead       *leadership // nil unless this node leads
+	readToken  uint64      // the last given to Raft, in any term
+	transport  transport
+	relayedSeq uint64 // the end of the relay's log at the start
+	lost       string // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -96,7 +92,7 @@ func RunUncompacted(ctx context.Context, env *node.Env) error {
 }
 
 func run(ctx context.Context, env *node.Env, c compaction) error {
-	log, table, stored, err := openDisk(ctx, env)
+	log, table, stored, err := raftstore.Open(ctx, env)
 	if err != nil {
 		return err
 	}
@@ -106,44 +102,50 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 		return err
 	}
 	s := &sequencer{
-		env: env, log: log, table: table, metrics: newMetrics(env),
+		Loop: raftloop.New(env), log: log, table: table, metrics: newMetrics(env),
 		inbox:  inbox{filled: make(chan struct{}, 1)},
-		turn:   make(chan struct{}, 1),
-		events: make(chan func(), maxEvents),
 		writes: make(chan []*consensus.Write, maxBacklog),
 	}
-	if err := cmp.Or(s.notes.open(env, stored.Snapshot == nil), s.checkOutvoted()); err != nil {
+	s.notes, err = rejoin.OpenNotebook(s.Loop, stored.Snapshot == nil)
+	if err := cmp.Or(err, s.notes.CheckOutvoted()); err != nil {
 		return err
 	}
-	if err := confirmAnonymous(ctx, env, stored); err != nil {
+	if err := raftstore.ConfirmAnonymous(ctx, env, stored); err != nil {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	s.ctx = ctx
-	s.beginStandstill()
-	s.memo = env.OpenMemo()
-	defer s.memo.Close()
-	s.witness.open(env)
-	defer s.witness.memo.Close()
-	recalled := s.recall()
+	s.Ctx = ctx
+	s.proofMemo = rejoin.OpenProofMemo(env)
+	defer s.proofMemo.Close()
+	s.standstill = rejoin.NewStandstill(s.Loop, log, s.notes, s.proofMemo)
+	s.raftMemo = rejoin.OpenRaftMemo(s.standstill)
+	defer s.raftMemo.Close()
+	recalled := s.raftMemo.Recall()
 	lost, forgot := log.Lost()
-	s.raft, err = consensus.New(consensus.Config{
-		ID: idOf(env.Self.Name), Seeds: s.seeds(), Committed: s.notes.read().Committed, Memo: recalled, MayBegin: s.mayBegin,
+	s.Raft, err = consensus.New(consensus.Config{
+		ID: raftloop.IDOf(env.Self.Name), Seeds: s.Seeds(), Committed: s.notes.Read().Committed, Memo: recalled, MayBegin: s.standstill.MayBegin,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: env.Log, Forgot: forgot, Lost: lost,
 	}, stored)
 	if err != nil {
 		return err
 	}
-	if err := relay.CheckOwner(ctx, env, tenuresOf(stored.Entries)); err != nil {
+	if err := relay.CheckOwner(ctx, env, raftstore.Tenures(stored.Entries)); err != nil {
 		return err
 	}
 	embedded, err := relay.Embed(ctx, env)
 	if err != nil {
 		return err
 	}
-	s.status, s.relayedSeq = s.raft.Status(), embedded.Durable()
+	s.Status, s.relayedSeq = s.Raft.Status(), embedded.Durable()
 	s.clock = clock.New(s.moment())
 	s.applier = newApplier(s, embedded, c)
+	s.examiner = rejoin.NewExaminer(s.standstill, rejoin.Log{
+		Chain: s.applier.Chain(), Relay: embedded, TakesCalls: s.inbox.isOpen, ConfirmedHead: s.confirmedHead, Close: s.closeLeadership,
+	})
+	s.strangers = rejoin.NewStrangers(s.examiner)
+	s.notaries = rejoin.NewNotaries(s.strangers, s.applier.mayPledge.Load)
+	s.judge = handover.New(s.Loop, s.ownLack, s.lastProposed)
+	s.editor = s.newEditor()
 	env.ReadyUnless(s.hangs)
 	env.ReadyUnless(s.applier.notRestored)
 	env.ReadyUnless(s.whyBehind)
@@ -154,28 +156,23 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	s.serveTeams()
 	s.serveExports()
 	s.servePeers()
-	s.servePledges()
-	s.serveProofs()
-	s.serveHails()
+	s.serveCanvasses()
 	s.serveDetours()
-	s.serveLinks()
-	s.serveOperator()
-	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.leads.Load(), s.full() })
-	for _, work := range []func() error{s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.watchMachines, s.heal, s.scrubTable, s.saveNotes, s.spreadLoss, s.seekKeepers, s.seekNotaries, s.watchLinks, embedded.Wait} {
+	protocol.GiveUp.Handle(env.Server, s.standstill.GiveUp)
+	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.Leads.Load(), s.full() })
+	for _, work := range []func() error{
+		s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.editor.WatchMachines, s.editor.Heal, s.scrubTable,
+		s.notes.Save, s.examiner.SpreadLoss, s.notes.SeekKeepers, s.notaries.Seek, s.judge.WatchLinks, embedded.Wait,
+	} {
 		workers.Go(work)
 	}
 	for _, work := range []func(context.Context) error{s.applier.pipeline.runRules, s.applier.pipeline.runPublisher, table.Merge} {
 		workers.Go(func() error { return work(ctx) })
 	}
 	workers.Go(func() error { s.lag.Watch(ctx, env, embedded.Has); return nil })
-	workers.Go(func() error { env.SeekRoster(ctx, s.learnInSurvey); return nil })
+	workers.Go(func() error { env.SeekRoster(ctx, s.standstill.LearnInSurvey); return nil })
 	return workers.Wait()
 }
-
-// idOf returns a sequencer's id in Raft. It outlasts the node's disk and address.
-func idOf(name string) uint64 { return xxhash.Sum64String(name)%consensus.MaxID + 1 }
-
-var started = time.Now()
 
 func (s *sequencer) loop() error {
 	ticker := time.NewTicker(consensus.TickInterval)
@@ -184,22 +181,22 @@ func (s *sequencer) loop() error {
 	defer alarm.Stop()
 	for {
 		select {
-		case event := <-s.events:
+		case event := <-s.Events:
 			event()
 		case <-s.inbox.filled:
 		case <-alarm.C:
 		case <-ticker.C:
 			s.tick()
-		case <-s.ctx.Done():
+		case <-s.Ctx.Done():
 			s.resign()
 			return nil
 		}
 		s.progress.loop.begin()
-		for range len(s.events) {
-			(<-s.events)()
+		for range len(s.Events) {
+			(<-s.Events)()
 		}
 		s.flush()
-		if s.lead != nil && s.lead.open && !s.raft.IsResigning() {
+		if s.lead != nil && s.lead.open && !s.Raft.IsResigning() {
 			alarm.Reset(s.propose(time.Now()))
 			s.confirm(time.Now())
 			s.flush()
@@ -209,22 +206,15 @@ func (s *sequencer) loop() error {
 }
 
 func (s *sequencer) tick() {
-	if err := s.checkOutvoted(); err != nil {
-		s.env.Stop(err)
+	if err := s.notes.CheckOutvoted(); err != nil {
+		s.Env.Stop(err)
 	}
-	if s.status.TooFewVoters {
-		s.env.Stop(fmt.Errorf("%w: this sequencer counts fewer voters than another does. It was founded with another cluster file, or %s. Start it on an empty folder", entry.ErrFork, wentBack))
+	if s.Status.TooFewVoters {
+		s.Env.Stop(fmt.Errorf("%w: this sequencer counts fewer voters than another does. It was founded with another cluster file, or %s. Start it on an empty folder", entry.ErrFork, rejoin.WentBack))
 	}
-	if !s.status.Recovered {
-		if s.raft.Seeds = s.seeds(); len(s.raft.Seeds) > 1 {
-			s.endLoneWait()
-		}
-	}
-	if !s.status.Recovered || s.status.Leader != 0 {
-		s.standstill.ledAt = time.Now()
-	}
+	s.standstill.Tick()
 	s.noteArrivals()
-	s.raft.Tick()
+	s.Raft.Tick()
 	s.clock.Read(s.moment())
 	switch {
 	case s.lead == nil:
@@ -234,65 +224,64 @@ func (s *sequencer) tick() {
 		s.prepare()
 	}
 	s.askAboutTime()
-	s.judgeFitness()
+	s.judge.Tick(s.lead != nil)
 	s.report()
 }
 
 // flush passes on the work that Raft has for the others.
 func (s *sequencer) flush() {
-	out := s.output()
+	out := s.raftMemo.Output(s.clock)
 	if len(out.Writes) > 0 {
-		put(s.ctx, s.writes, out.Writes)
+		raftloop.Put(s.Ctx, s.writes, out.Writes)
 	}
 	for _, m := range out.Messages {
 		s.send(m)
 	}
 	for _, call := range out.Spends {
-		s.spend(call)
+		s.notaries.Spend(call)
 	}
 	for _, record := range out.Committed {
 		if record.Kind == consensus.Restored {
 			s.applier.restoring.Add(1)
 		}
-		s.noteGrowth(&record)
-		put(s.ctx, s.applier.tasks, task{record: record, round: s.lead.take(record)})
+		s.standstill.NoteGrowth(&record)
+		raftloop.Put(s.Ctx, s.applier.tasks, task{record: record, round: s.lead.take(record)})
 	}
 	for _, token := range out.Reads {
 		if reads := s.lead.confirmed(token); reads != nil {
-			put(s.ctx, s.applier.tasks, task{reads: reads})
+			raftloop.Put(s.Ctx, s.applier.tasks, task{reads: reads})
 		}
 	}
 	s.followStatus()
 }
 
 func (s *sequencer) followStatus() {
-	status, leading := s.raft.Status(), s.raft.Leading()
+	status, leading := s.Raft.Status(), s.Raft.Leading()
 	if status.Leader != 0 && s.metrics.noteLeader(status.Term) {
-		s.env.Log.Info("a sequencer leads", "leader", s.nameOf(status.Leader), "term", status.Term)
+		s.Env.Log.Info("a sequencer leads", "leader", s.NameOf(status.Leader), "term", status.Term)
 	}
-	if s.lead != nil && (!leading || status.Term != s.status.Term) {
+	if s.lead != nil && (!leading || status.Term != s.Status.Term) {
 		s.stepDown()
 		s.applier.relay.SetLeading(false)
 	}
-	if status.Leader != s.status.Leader || status.Term != s.status.Term {
+	if status.Leader != s.Status.Leader || status.Term != s.Status.Term {
 		s.gap = nil
 	}
-	if status.Pledged != s.status.Pledged {
+	if status.Pledged != s.Status.Pledged {
 		if s.metrics.pledged.Set(0); status.Pledged {
 			s.metrics.pledged.Set(1)
 		}
 	}
-	if s.status.Forgot && !status.Forgot {
-		put(s.ctx, s.writes, []*consensus.Write{{CaughtUp: true}})
+	if s.Status.Forgot && !status.Forgot {
+		raftloop.Put(s.Ctx, s.writes, []*consensus.Write{{CaughtUp: true}})
 	}
-	if status.Recovered && !s.status.Recovered {
-		s.standstill.rebooted = false
-		s.endLoneWait()
+	if status.Recovered && !s.Status.Recovered {
+		s.standstill.NoteRecovered()
 	}
-	if status.Owed > s.status.Owed {
-		s.notes.change(func(n *notes) { n.Committed = max(n.Committed, status.Owed) })
+	if status.Owed > s.Status.Owed {
+		s.notes.Change(func(n *rejoin.Notes) { n.Committed = max(n.Committed, status.Owed) })
 	}
-	if s.status = status; s.lead == nil && leading {
+	if s.Status = status; s.lead == nil && leading {
 		s.stepUp()
 		s.applier.relay.SetLeading(true)
 	}
@@ -300,47 +289,47 @@ func (s *sequencer) followStatus() {
 
 // report tells the operator how the node is doing.
 func (s *sequencer) report() {
-	s.metrics.term.Set(float64(s.status.Term))
-	s.leads.Store(s.lead != nil)
+	s.metrics.term.Set(float64(s.Status.Term))
+	s.Leads.Store(s.lead != nil)
 	s.noteFollowers()
 	s.progress.unlisted.Store(new(s.unlistedVoters()))
-	switch loss := s.notes.read().Loss; {
+	switch loss := s.notes.Read().Loss; {
 	case loss != nil:
-		s.env.SetNotReady(loss.String())
+		s.Env.SetNotReady(loss.String())
 	case s.lost != "":
-		s.env.SetNotReady(s.lost)
-	case s.status.SecondLog:
-		s.env.SetNotReady(wentBack + ". Start it on an empty folder")
+		s.Env.SetNotReady(s.lost)
+	case s.Status.SecondLog:
+		s.Env.SetNotReady(rejoin.WentBack + ". Start it on an empty folder")
 	case s.lead != nil && s.lead.waitsFor != "":
-		s.env.SetNotReady(s.lead.waitsFor)
-	case s.standstill.aloneFor != "":
-		s.env.SetNotReady(s.standstill.aloneFor)
+		s.Env.SetNotReady(s.lead.waitsFor)
+	case s.standstill.AloneFor() != "":
+		s.Env.SetNotReady(s.standstill.AloneFor())
 	case s.gap != nil:
-		s.env.SetNotReady(waitingForWord(s.gap))
-	case s.status.Members.Index == 0 && s.raft.Dissenter() != 0:
-		s.env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
-			"restart them with the same file", s.nameOf(s.raft.Dissenter())))
-	case len(s.status.Unheard) > 0:
-		s.env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", s.namesOf(s.status.Unheard)))
-	case len(s.status.Damaged) > 0:
-		s.env.SetNotReady(fmt.Sprintf("the Raft log of %v is damaged, and no sequencer has the records that it lost, "+
-			"so the sequencers may have lost saved transactions; see \"When sequencers wait\" in docs/nodes.md", s.namesOf(s.status.Damaged)))
-	case s.status.Members.Index == 0 && s.status.Leader == 0 && s.standstill.waitsFor != "":
-		s.env.SetNotReady(s.standstill.waitsFor)
-	case s.status.Owed > 0 && s.status.Leader == 0:
-		s.env.SetNotReady(fmt.Sprintf("catching up with the log: record %d was saved, and no sequencer that has it leads", s.status.Owed))
-	case !s.status.Recovered || len(s.applier.tasks) > maxBacklog/8 || !slices.Contains(s.status.Members.Voters, s.raft.ID):
-		s.env.SetNotReady("catching up with the log")
-	case s.status.Leader == 0 || s.status.Leader == s.raft.ID && (s.lead == nil || !s.lead.open):
-		s.env.SetNotReady("no sequencer leads")
+		s.Env.SetNotReady(waitingForWord(s.gap))
+	case s.Status.Members.Index == 0 && s.Raft.Dissenter() != 0:
+		s.Env.SetNotReady(fmt.Sprintf("no log is founded, because the cluster file of %s lists other sequencers than this one's: "+
+			"restart them with the same file", s.NameOf(s.Raft.Dissenter())))
+	case len(s.Status.Unheard) > 0:
+		s.Env.SetNotReady(fmt.Sprintf("waiting to hear from %v, in case this disk has forgotten what they hold: start them or, if they are gone for good, see \"weft node give-up\"", s.namesOf(s.Status.Unheard)))
+	case len(s.Status.Damaged) > 0:
+		s.Env.SetNotReady(fmt.Sprintf("the Raft log of %v is damaged, and no sequencer has the records that it lost, "+
+			"so the sequencers may have lost saved transactions; see \"When sequencers wait\" in docs/nodes.md", s.namesOf(s.Status.Damaged)))
+	case s.Status.Members.Index == 0 && s.Status.Leader == 0 && s.standstill.WaitsFor() != "":
+		s.Env.SetNotReady(s.standstill.WaitsFor())
+	case s.Status.Owed > 0 && s.Status.Leader == 0:
+		s.Env.SetNotReady(fmt.Sprintf("catching up with the log: record %d was saved, and no sequencer that has it leads", s.Status.Owed))
+	case !s.Status.Recovered || len(s.applier.tasks) > maxBacklog/8 || !slices.Contains(s.Status.Members.Voters, s.Raft.ID):
+		s.Env.SetNotReady("catching up with the log")
+	case s.Status.Leader == 0 || s.Status.Leader == s.Raft.ID && (s.lead == nil || !s.lead.open):
+		s.Env.SetNotReady("no sequencer leads")
 	default:
-		s.env.SetReady()
+		s.Env.SetReady()
 	}
 }
 
 func (s *sequencer) namesOf(ids []uint64) (names []string) {
 	for _, id := range ids {
-		names = append(names, s.nameOf(id))
+		names = append(names, s.NameOf(id))
 	}
 	return names
 }
@@ -359,50 +348,20 @@ func (s *sequencer) write() error {
 			if err := s.log.Write(writes); err != nil {
 				return fmt.Errorf("write the Raft log: %w", err)
 			}
-			if s.standstill.grown.Load() {
+			if s.standstill.HasGrown() {
 				if err := s.log.TrustEnd(); err != nil {
 					return fmt.Errorf("write the Raft log: %w", err)
 				}
 			}
 			s.progress.writer.end()
 			s.metrics.noteWrite(writes, time.Since(start))
-			s.post(func() {
+			s.Post(func() {
 				for _, w := range writes {
-					s.raft.Saved(w)
+					s.Raft.Saved(w)
 				}
 			})
-		case <-s.ctx.Done():
+		case <-s.Ctx.Done():
 			return nil
 		}
-	}
-}
-
-// post hands an event to the loop, waiting for room.
-func (s *sequencer) post(event func()) { put(s.ctx, s.events, event) }
-
-var errBusy = errors.New("the sequencer is overloaded")
-
-// offer hands an event to the loop if there is room. Half is kept for post, so
-// that the loop never waits for a worker that waits for the loop.
-func (s *sequencer) offer(event func()) error {
-	if len(s.events) < maxEvents/2 {
-		select {
-		case s.events <- event:
-			return nil
-		default:
-		}
-	}
-	return errBusy
-}
-
-// put drops the value if the context ends, and then every later one too: a receiver may miss the
-// end of what was put, but never the middle. A select alone would choose at random each time.
-func put[T any](ctx context.Context, c chan<- T, value T) {
-	if ctx.Err() != nil {
-		return
-	}
-	select {
-	case c <- value:
-	case <-ctx.Done():
 	}
 }

@@ -1,25 +1,11 @@
 package sequencer
 
 import (
-	"context"
 	"testing"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
-
-// Each put that got through could follow one that did not.
-func TestNothingIsPutOnceTheContextHasEnded(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	c := make(chan int, 200)
-	for i := range cap(c) {
-		put(ctx, c, i)
-	}
-	if len(c) > 0 {
-		t.Errorf("%d of %d values got through", len(c), cap(c))
-	}
-}
 
 func TestTheApplierSkipsNoRecord(t *testing.T) {
 	a := new(applier)

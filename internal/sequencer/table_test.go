@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/sequencer/derive"
 	"weft.dev/weft/internal/sequencer/raftlog"
 )
 
@@ -89,6 +90,6 @@ func (g *group) runs(name string) int {
 	if len(stored.Snapshot.GetData()) == 0 {
 		return 0
 	}
-	parts, _ := splitSnapshot(stored.Snapshot.Data)
-	return len(parts.files)
+	parts, _ := derive.SplitSnapshot(stored.Snapshot.Data)
+	return len(parts.Files)
 }

@@ -2,7 +2,9 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,11 +14,13 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftloop"
+	"weft.dev/weft/internal/sequencer/roster"
 )
 
 func (s *sequencer) serveTeams() {
 	serveRead(s, protocol.Teams, (*order.Machine).Teams)
-	protocol.ExportTeams.HandleInline(s.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.TeamsExport, error)) {
+	protocol.ExportTeams.HandleInline(s.Env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.TeamsExport, error)) {
 		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {
 				reply(nil, err)
@@ -26,25 +30,25 @@ func (s *sequencer) serveTeams() {
 			go func() { reply(encode(), nil) }() // the log must not wait for that
 		})
 	})
-	protocol.ChangeTeam.HandleInline(s.env.Server, s.changeTeam)
-	protocol.ChangeSponsorship.HandleInline(s.env.Server, func(ctx context.Context, request *protocol.Sponsorship, reply func(*protocol.TeamChanged, error)) {
+	protocol.ChangeTeam.HandleInline(s.Env.Server, s.changeTeam)
+	protocol.ChangeSponsorship.HandleInline(s.Env.Server, func(ctx context.Context, request *protocol.Sponsorship, reply func(*protocol.TeamChanged, error)) {
 		s.changeTeam(ctx, request.Change(), reply)
 	})
-	protocol.ReportRefusals.HandleInline(s.env.Server, func(_ context.Context, report *protocol.RefusalReport, reply func(*protocol.None, error)) {
+	protocol.ReportRefusals.HandleInline(s.Env.Server, func(_ context.Context, report *protocol.RefusalReport, reply func(*protocol.None, error)) {
 		s.submit(&protocol.SubmitRequest{Refusals: report}, func(_ *protocol.SubmitReply, err error) { reply(&protocol.None{}, err) })
 	})
-	protocol.Credited.HandleInline(s.env.Server, s.peekCredited)
-	protocol.ReportCredits.Handle(s.env.Server, s.reportCredits)
-	protocol.ForwardCredits.Handle(s.env.Server, s.submitCredits)
-	s.env.OnScrape(s.collectTeams)
+	protocol.Credited.HandleInline(s.Env.Server, s.peekCredited)
+	protocol.ReportCredits.Handle(s.Env.Server, s.reportCredits)
+	protocol.ForwardCredits.Handle(s.Env.Server, s.submitCredits)
+	s.Env.OnScrape(s.collectTeams)
 }
 
 func (s *sequencer) changeTeam(ctx context.Context, change *protocol.TeamChange, reply func(*protocol.TeamChanged, error)) {
 	if !s.inbox.isOpen() {
-		reply(nil, errNotLeader)
+		reply(nil, raftloop.ErrNotLeader)
 		return
 	}
-	ended := s.audit(rpc.DescribeCaller(ctx), describeTeamChange(change))
+	ended := roster.Audit(s.Env.Log, rpc.DescribeCaller(ctx), describeTeamChange(change))
 	s.submit(&protocol.SubmitRequest{Team: change}, func(applied *protocol.SubmitReply, err error) {
 		if err == nil && applied.Team.Refusal != "" {
 			err = rpc.Errorf(rpc.Invalid, "%s", applied.Team.Refusal)
@@ -73,7 +77,7 @@ var (
 
 // collectTeams exports the accounts from the leader alone, so that thousands of teams are scraped once.
 func (s *sequencer) collectTeams(metrics chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	ctx, cancel := context.WithTimeout(s.Ctx, time.Second)
 	defer cancel()
 	all, err := rpc.Wait(ctx, func(done func(*protocol.TeamsReply, error)) {
 		s.inbox.addRead(func(m *order.Machine, err error) {
@@ -104,7 +108,7 @@ func (s *sequencer) collectTeams(metrics chan<- prometheus.Metric) {
 
 func (s *sequencer) peekCredited(_ context.Context, request *protocol.CreditedRequest, reply func(*protocol.CreditedReply, error)) {
 	if s.feed.IsEmpty() { // it may still be replaying records of version 1, whose machine answers no reads
-		reply(nil, rpc.Errorf(rpc.NotReady, "%s has yet to apply the log", s.env.Self.Name))
+		reply(nil, rpc.Errorf(rpc.NotReady, "%s has yet to apply the log", s.Env.Self.Name))
 	} else if err := s.peek(func(m *order.Machine, _ error) { reply(m.Credited(request), nil) }); err != nil {
 		reply(nil, err)
 	}
@@ -115,7 +119,7 @@ func (s *sequencer) reportCredits(ctx context.Context, report *protocol.CreditRe
 	if rpc.CodeOf(err) == rpc.NotLeader {
 		ctx, cancel := context.WithTimeout(ctx, protocol.StandbyCreditsEvery) // the host then turns to another sequencer
 		defer cancel()
-		reply, _, err = peers.AskLeader(ctx, s.env.Network, protocol.ForwardCredits, report)
+		reply, _, err = peers.AskLeader(ctx, s.Env.Network, protocol.ForwardCredits, report)
 	}
 	return reply, err
 }
@@ -124,4 +128,34 @@ func (s *sequencer) submitCredits(ctx context.Context, report *protocol.CreditRe
 	return rpc.Wait(ctx, func(done func(*protocol.None, error)) {
 		s.submit(&protocol.SubmitRequest{Credits: report}, func(_ *protocol.SubmitReply, err error) { done(&protocol.None{}, err) })
 	})
+}
+
+// describeTeamChange names keys by the first bytes of their hashes.
+func describeTeamChange(c *protocol.TeamChange) string {
+	words := []string{map[bool]string{true: "add", false: "change"}[c.Add] + " team " + c.Name}
+	say := func(format string, value any) { words = append(words, fmt.Sprintf(format, value)) }
+	for i, quota := range []*int64{c.GasPerSecond, c.StateBytes, c.CallsPerSecond} {
+		if quota != nil {
+			say([]string{"gas %d", "state %d", "calls %d"}[i], *quota)
+		}
+	}
+	if c.Deploy != nil {
+		say("deploy %t", *c.Deploy)
+	}
+	for _, key := range c.NewKeys {
+		say("new key %x", key[:4])
+	}
+	for _, key := range c.RevokedKeys {
+		say("revoke key %x", key[:4])
+	}
+	for _, contract := range c.Sponsor {
+		say("sponsor %v", contract)
+	}
+	for _, contract := range c.Unsponsor {
+		say("stop sponsoring %v", contract)
+	}
+	if c.ByTeam {
+		words = append(words, "at the team's own request")
+	}
+	return strings.Join(words, ", ")
 }

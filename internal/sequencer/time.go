@@ -17,17 +17,19 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/clock"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftloop"
+	"weft.dev/weft/internal/sequencer/rejoin"
 )
 
 // This file connects package clock to the machine's clocks, the other sequencers and the operator. It runs on the loop.
 
 func (s *sequencer) moment() clock.Moment {
-	wall := s.env.Wall(time.Now()) // first, so that a pause in between makes it seem behind, which is the safe side
+	wall := s.Env.Wall(time.Now()) // first, so that a pause in between makes it seem behind, which is the safe side
 	return clock.Moment{Uptime: machine.Now(), Wall: wall}
 }
 
 func (s *sequencer) voters() clock.Voters {
-	return clock.Voters{Self: s.raft.ID, All: s.status.Members.Voters}
+	return clock.Voters{Self: s.Raft.ID, All: s.Status.Members.Voters}
 }
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -43,7 +45,7 @@ func (s *sequencer) readClocks() protocol.Clocks {
 
 func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 	s.clock.Hear(s.moment(), from, clock.Reading{Wall: milliseconds(c.WallMs), Reckoned: milliseconds(c.ReckonedMs), Stamp: milliseconds(c.StampMs)})
-	if from == s.status.Leader {
+	if from == s.Status.Leader {
 		if c.StoppedAtMs == 0 {
 			s.noteGap(nil)
 		} else {
@@ -54,19 +56,19 @@ func (s *sequencer) hearClocks(from uint64, c protocol.Clocks) {
 
 // hearReckonings lets the nodes that kept running say how long the log has stood still. Those that clients reach have no say.
 // If there are none, the sequencers' machines that kept running say it, or else the other nodes'.
-func (s *sequencer) hearReckonings(answers []answer, end protocol.Proof) {
+func (s *sequencer) hearReckonings(answers []rejoin.Answer, end protocol.Proof) {
 	var running, keepers []clock.Moment
 	now := machine.Now()
 	sequencers := []clock.Moment{{Uptime: now, Wall: s.recalledTime(now)}}
 	for _, a := range answers {
-		switch said := (clock.Moment{Uptime: a.at, Wall: milliseconds(a.ReckonedMs)}); {
-		case a.from.Role == cluster.Sequencer:
+		switch said := (clock.Moment{Uptime: a.At, Wall: milliseconds(a.ReckonedMs)}); {
+		case a.From.Role == cluster.Sequencer:
 			sequencers = append(sequencers, said)
-		case !keepsData(a.from):
+		case !rejoin.KeepsData(a.From):
 		case said.Wall != 0:
 			running = append(running, said)
 		case a.RecalledMs != 0:
-			keepers = append(keepers, clock.Moment{Uptime: a.at, Wall: milliseconds(a.RecalledMs) + time.Second}) // they hear only whole seconds
+			keepers = append(keepers, clock.Moment{Uptime: a.At, Wall: milliseconds(a.RecalledMs) + time.Second}) // they hear only whole seconds
 		}
 	}
 	for _, recalled := range [][]clock.Moment{sequencers, keepers} {
@@ -80,16 +82,16 @@ func (s *sequencer) hearReckonings(answers []answer, end protocol.Proof) {
 
 // recalledTime returns the log's time at an uptime, by the machine's memo, or 0.
 func (s *sequencer) recalledTime(uptime time.Duration) time.Duration {
-	if s.recalledReckoning == 0 {
+	if s.raftMemo.Reckoning() == 0 {
 		return 0
 	}
-	return uptime + s.recalledReckoning
+	return uptime + s.raftMemo.Reckoning()
 }
 
 // noteGap keeps what the leader waits for. Followers report it too, since the operator may look at any machine.
 func (s *sequencer) noteGap(gap *clock.Gap) {
 	if gap != nil && s.gap == nil {
-		s.env.Log.Warn(waitingForWord(gap))
+		s.Env.Log.Warn(waitingForWord(gap))
 	}
 	s.gap = gap
 }
@@ -117,20 +119,20 @@ func waitingForWord(gap *clock.Gap) string {
 
 // synchronisedTime returns the time on this machine's clock, or 0 if that is not synchronised.
 func (s *sequencer) synchronisedTime() time.Duration {
-	if !s.env.ClockIsSynchronised() { // first, since a clock is set before it is called so
+	if !s.Env.ClockIsSynchronised() { // first, since a clock is set before it is called so
 		return 0
 	}
-	return s.env.Wall(time.Now())
+	return s.Env.Wall(time.Now())
 }
 
-func (s *sequencer) hearSynchronised(answers []answer) {
+func (s *sequencer) hearSynchronised(answers []rejoin.Answer) {
 	var clocks []clock.Moment
 	if wall := s.synchronisedTime(); wall != 0 {
 		clocks = append(clocks, clock.Moment{Uptime: machine.Now(), Wall: wall})
 	}
 	for _, a := range answers {
-		if a.from.Role == cluster.Sequencer && a.SynchronisedMs != 0 {
-			clocks = append(clocks, clock.Moment{Uptime: a.at, Wall: milliseconds(a.SynchronisedMs)})
+		if a.From.Role == cluster.Sequencer && a.SynchronisedMs != 0 {
+			clocks = append(clocks, clock.Moment{Uptime: a.At, Wall: milliseconds(a.SynchronisedMs)})
 		}
 	}
 	s.clock.HearSynchronised(clocks)
@@ -138,9 +140,9 @@ func (s *sequencer) hearSynchronised(answers []answer) {
 
 // canvassClocks is for a leader that waits at a gap. After a loss of power, NTP may come later than the sequencers.
 func (s *sequencer) canvassClocks(l *leadership) {
-	wait.For(s.ctx, listenTime)
-	answers := s.canvass(s.env.Network.WithRole(cluster.Sequencer))
-	s.post(func() {
+	wait.For(s.Ctx, rejoin.ListenTime)
+	answers := rejoin.Canvass(s.Loop, s.Env.Network.WithRole(cluster.Sequencer))
+	s.Post(func() {
 		s.hearSynchronised(answers)
 		l.checking = false
 	})
@@ -152,7 +154,7 @@ func (s *sequencer) askAboutTime() {
 		Topic: protocol.TopicTime,
 		Risk:  "block.timestamp moves ahead, and can never be taken back",
 		Accept: func(ctx context.Context, answer *protocol.Answer) error {
-			_, err := onLoop(ctx, s, func() (*protocol.None, error) { return nil, s.confirmTime(milliseconds(answer.WallMs)) })
+			_, err := raftloop.Call(ctx, s.Loop, func() (*protocol.None, error) { return nil, s.confirmTime(milliseconds(answer.WallMs)) })
 			return err
 		},
 	}
@@ -164,14 +166,14 @@ func (s *sequencer) askAboutTime() {
 		question.Unknown = "whether the sequencers' clocks are right, which have jumped ahead of block.timestamp"
 		question.Instead = "set them right"
 	}
-	if question.Unknown == "" || s.env.Confirmed(question) { // an answer has done its work by then, and the next jump needs another
-		s.env.Withdraw(protocol.TopicTime)
+	if question.Unknown == "" || s.Env.Confirmed(question) { // an answer has done its work by then, and the next jump needs another
+		s.Env.Withdraw(protocol.TopicTime)
 	}
 }
 
 func (s *sequencer) confirmTime(operators time.Duration) error {
 	if s.lead == nil || !s.lead.open && s.gap == nil {
-		return errNotLeader
+		return raftloop.ErrNotLeader
 	}
 	switch err := s.clock.Confirm(s.moment(), s.voters(), operators); {
 	case errors.Is(err, clock.ErrUnheard), errors.Is(err, clock.ErrJustSet):

@@ -17,6 +17,8 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/raftloop"
+	"weft.dev/weft/internal/sequencer/rejoin"
 )
 
 const year = 8760 * time.Hour
@@ -151,7 +153,7 @@ func TestALeaderWithAWrongClockIsOutvoted(t *testing.T) {
 	}
 	g := newGroup(t, cluster.Shape{Sequencers: 3}, Run)
 	// A leader that is stopped hands over to the follower with the lowest id, if that is up to date.
-	wrong := slices.MinFunc(slices.Collect(maps.Keys(g.envs)), func(a, b string) int { return cmp.Compare(idOf(a), idOf(b)) })
+	wrong := slices.MinFunc(slices.Collect(maps.Keys(g.envs)), func(a, b string) int { return cmp.Compare(raftloop.IDOf(a), raftloop.IDOf(b)) })
 	g.restartWithClocks(func(name string) time.Duration {
 		if name == wrong {
 			return year
@@ -178,26 +180,13 @@ func TestATimeThatStandsStillIsReportedAndRemembered(t *testing.T) {
 	g.submit(1)
 	g.restartWithClocks(nil)
 	g.ready("sequencer-0")
-	var saved notes
+	var saved rejoin.Notes
 	g.eventually("the disk has the time that stands still", func() bool {
-		return g.envs["sequencer-0"].LoadNote(notesFile, &saved) == nil && saved.StoodAt != 0
+		return g.envs["sequencer-0"].LoadNote(rejoin.NotesFile, &saved) == nil && saved.StoodAt != 0
 	})
 	g.submit(1)
 	said, err := protocol.Health.Call(t.Context(), g.operator.Member("sequencer-0").Peer, new(protocol.None))
 	if err != nil || milliseconds(said.Log.ClockErrorMs) > -time.Hour/2 {
 		t.Errorf("block.timestamp is an hour ahead, and the sequencer reports %+v, %v", said, err)
-	}
-}
-
-// The log has gone back, changed its list of nodes, and made more blocks than the lost branch, all within one block.timestamp.
-func TestABranchThatWasLostWhileTheTimeStoodStillIsNoStray(t *testing.T) {
-	const now = 1_800_000_000
-	roster := &namedRoster{protocol.Roster{Version: 2}, now}
-	lost, own := protocol.Proof{Roster: 1, Block: 1000, Time: now}, protocol.Proof{Block: 2000, Time: now}
-	if roster.wasLeftBy(lost, own, now) {
-		t.Error("the witness of lost transactions is called a stray")
-	}
-	if !roster.wasLeftBy(lost, own, now-1) {
-		t.Error("under a time that moves, a branch that has missed so many blocks is no stray")
 	}
 }

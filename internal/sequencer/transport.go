@@ -2,18 +2,17 @@ package sequencer
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/raftlog"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 const (
@@ -27,33 +26,16 @@ const (
 type transport struct {
 	buffer   []byte
 	inbound  map[uint64]context.Context // each peer's latest connection to this node
-	meeting  map[uint64]bool            // peers whose log the sequencers are being asked about
 	fetching bool                       // a snapshot
 
 	sending int       // snapshots that followers are fetching
 	sentAt  time.Time // when the last one arrived
 }
 
-func (s *sequencer) member(id uint64) *peers.Member {
-	for _, m := range s.env.Network.WithRole(cluster.Sequencer) {
-		if idOf(m.Name) == id {
-			return m
-		}
-	}
-	return nil
-}
-
-func (s *sequencer) nameOf(id uint64) string {
-	if m := s.member(id); m != nil {
-		return m.Name
-	}
-	return fmt.Sprintf("%x", id)
-}
-
 // encode returns a request that is good until the next call.
 func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
 	request := &protocol.RaftRequest{From: m.From, Clocks: s.readClocks(), Survey: m.Survey, Report: m.Report}
-	request.Fitness = s.fitness.own
+	request.Fitness = s.judge.Own()
 	if m.Raft != nil {
 		s.transport.buffer, _ = proto.MarshalOptions{}.MarshalAppend(s.transport.buffer[:0], m.Raft) // every message is valid
 		request.Raft = s.transport.buffer
@@ -62,38 +44,38 @@ func (s *sequencer) encode(m consensus.Message) *protocol.RaftRequest {
 }
 
 func (s *sequencer) send(m consensus.Message) {
-	to, peer := m.To, s.member(m.To)
+	to, peer := m.To, s.Member(m.To)
 	switch kind := m.Raft.GetType(); {
 	case peer == nil:
-		s.raft.SnapshotSent(to, false)
+		s.Raft.SnapshotSent(to, false)
 	case m.Pledges != nil:
 		_ = protocol.TellPledges.Send(peer.Peer, m.Pledges) // it is repeated
 	case kind == pb.MsgApp || kind == pb.MsgAppResp: // the bulk of the traffic, so spare the replies
 		if protocol.Raft.Send(peer.Peer, s.encode(m)) != nil {
-			s.raft.Unreachable(to)
+			s.Raft.Unreachable(to)
 		}
 	case kind == pb.MsgSnap:
 		s.transport.sending++
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
 			if err != nil {
-				s.env.Log.Warn("a snapshot did not arrive", "at", peer.Name, "err", err)
+				s.Env.Log.Warn("a snapshot did not arrive", "at", peer.Name, "err", err)
 			}
-			go s.post(func() {
+			go s.Post(func() {
 				if s.transport.sending--; err == nil {
 					s.transport.sentAt = time.Now()
 				}
-				s.raft.SnapshotSent(to, err == nil)
+				s.Raft.SnapshotSent(to, err == nil)
 			})
 		})
 	case kind == pb.MsgTimeoutNow:
-		s.overtake(peer, s.encode(m))
+		s.judge.Overtake(peer, s.encode(m))
 		fallthrough
 	default:
 		protocol.Raft.Go(peer.Peer, s.encode(m), func(_ *protocol.None, err error) {
 			if err != nil {
-				_ = s.offer(func() { // or else at the next heartbeat, which fails too
-					s.raft.Unreachable(to)
-					s.tellStranger(peer, err)
+				_ = s.Offer(func() { // or else at the next heartbeat, which fails too
+					s.Raft.Unreachable(to)
+					s.strangers.TellStranger(peer, err)
 				})
 			}
 		})
@@ -105,26 +87,25 @@ func (s *sequencer) compact(after consensus.Record, c compaction) {
 	if s.transport.sending > 0 || time.Since(s.transport.sentAt) < replayTime {
 		c.keepBytes = c.catchUpBytes
 	}
-	s.raft.Compact(after, c.keepBytes)
+	s.Raft.Compact(after, c.keepBytes)
 }
 
 // resign spares the others an election time-out when this node is stopped.
 func (s *sequencer) resign() {
-	s.raft.Resign()
+	s.Raft.Resign()
 	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
 	defer cancel()
-	for _, m := range s.output().Messages {
-		if peer := s.member(m.To); peer != nil && m.Pledges == nil {
+	for _, m := range s.raftMemo.Output(s.clock).Messages {
+		if peer := s.Member(m.To); peer != nil && m.Pledges == nil {
 			_, _ = protocol.Raft.Call(ctx, peer.Peer, s.encode(m)) // if it fails they elect someone anyway
 		}
 	}
 }
 
 func (s *sequencer) servePeers() {
-	s.transport.inbound, s.fitness.peers = map[uint64]context.Context{}, map[uint64]heardFitness{}
-	s.transport.meeting = map[uint64]bool{}
-	s.env.Server.ShowsProgress.Store(true)
-	protocol.Raft.HandleInline(s.env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
+	s.transport.inbound = map[uint64]context.Context{}
+	s.Env.Server.ShowsProgress.Store(true)
+	protocol.Raft.HandleInline(s.Env.Server, func(connection context.Context, request *protocol.RaftRequest, reply func(*protocol.None, error)) {
 		m := consensus.Message{From: request.From, Survey: request.Survey, Report: request.Report}
 		if len(request.Raft) > 0 {
 			m.Raft = new(pb.Message)
@@ -135,15 +116,15 @@ func (s *sequencer) servePeers() {
 		}
 		done := func(err error) { reply(&protocol.None{}, err) }
 		if m.Raft.GetType() != pb.MsgSnap {
-			done(s.offer(func() {
-				s.fitness.peers[m.From] = heardFitness{request.Fitness, time.Now()}
+			done(s.Offer(func() {
+				s.judge.Hear(m.From, request.Fitness)
 				s.receive(connection, m, request.Clocks)
 			}))
-		} else if err := s.offer(func() { s.receiveSnapshot(m, done) }); err != nil {
+		} else if err := s.Offer(func() { s.receiveSnapshot(m, done) }); err != nil {
 			done(err)
 		}
 	})
-	protocol.RaftSnapshot.Handle(s.env.Server, func(_ context.Context, request *protocol.RaftSnapshotRequest) (*protocol.RaftSnapshotReply, error) {
+	protocol.RaftSnapshot.Handle(s.Env.Server, func(_ context.Context, request *protocol.RaftSnapshotRequest) (*protocol.RaftSnapshotReply, error) {
 		read, name := s.log.ReadSnapshot, request.Index
 		if request.TableFile != 0 {
 			read, name = s.table.Read, request.TableFile
@@ -157,23 +138,23 @@ func (s *sequencer) servePeers() {
 func (s *sequencer) noteArrivals() {
 	for from, connection := range s.transport.inbound {
 		if rpc.Arriving(connection) {
-			s.raft.Arriving(from)
+			s.Raft.Arriving(from)
 		}
 	}
 }
 
 func (s *sequencer) receive(connection context.Context, m consensus.Message, clocks protocol.Clocks) {
-	if !s.sharesLog(connection, m) {
+	if !s.strangers.SharesLog(connection, m) {
 		return
 	}
 	s.hearClocks(m.From, clocks)
 	if inbound, from := s.transport.inbound, m.From; inbound[from] != connection {
 		inbound[from] = connection
 		context.AfterFunc(connection, func() {
-			s.post(func() {
+			s.Post(func() {
 				if inbound[from] == connection {
 					delete(inbound, from)
-					s.raft.Disconnected(from)
+					s.Raft.Disconnected(from)
 				}
 			})
 		})
@@ -181,28 +162,30 @@ func (s *sequencer) receive(connection context.Context, m consensus.Message, clo
 	if len(m.Raft.GetEntries()) > 0 && !s.applier.takesRecords() {
 		return // as if it were lost: the leader sends it again, or a snapshot
 	}
-	if s.checkOutvoted() != nil { // the next tick stops the node
+	if s.notes.CheckOutvoted() != nil { // the next tick stops the node
 		return
 	}
-	s.noteSurvey(m.From, m.Survey)
-	s.notarySearch.noteReport(m.From, m.Report)
-	s.raft.Step(m)
+	if s.standstill.NoteSurvey(m.From, m.Survey) {
+		s.closeLeadership()
+	}
+	s.notaries.NoteReport(m.From, m.Report)
+	s.Raft.Step(m)
 }
 
 // receiveSnapshot fetches the data that the message lacks, and then steps it.
 func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
-	source := s.member(m.From)
+	source := s.Member(m.From)
 	if source == nil || s.transport.fetching {
-		done(rpc.Errorf(rpc.NotReady, "%s can't fetch a snapshot now", s.env.Self.Name))
+		done(rpc.Errorf(rpc.NotReady, "%s can't fetch a snapshot now", s.Env.Self.Name))
 		return
 	}
 	s.transport.fetching = true
 	go func() {
 		snapshot, err := s.fetchSnapshot(source, m.Raft.GetSnapshot().GetMetadata().GetIndex())
-		s.post(func() {
+		s.Post(func() {
 			if s.transport.fetching = false; err == nil {
 				m.Raft.Snapshot = snapshot
-				s.raft.Step(m)
+				s.Raft.Step(m)
 			}
 			done(err)
 		})
@@ -214,7 +197,7 @@ func (s *sequencer) receiveSnapshot(m consensus.Message, done func(error)) {
 func (s *sequencer) fetchSnapshot(source *peers.Member, index uint64) (*pb.Snapshot, error) {
 	start, bytes := time.Now(), 0
 	read := func(tableFile uint64, offset int64) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, pieceTimeout)
+		ctx, cancel := context.WithTimeout(s.Ctx, pieceTimeout)
 		defer cancel()
 		piece, err := protocol.RaftSnapshot.Call(ctx, source.Peer, &protocol.RaftSnapshotRequest{Index: index, TableFile: tableFile, Offset: offset})
 		if err != nil {
@@ -233,10 +216,10 @@ func (s *sequencer) fetchSnapshot(source *peers.Member, index uint64) (*pb.Snaps
 	}
 	snapshot, err := raftlog.Decode(file)
 	if err == nil {
-		err = fetchTable(s.ctx, s.table, snapshot, read)
+		err = raftstore.FetchTable(s.Ctx, s.table, snapshot, read)
 	}
 	if err == nil {
-		s.env.Log.Info("fetched a snapshot of the Raft log", "from", source.Name, "index", index, "bytes", bytes, "took", time.Since(start))
+		s.Env.Log.Info("fetched a snapshot of the Raft log", "from", source.Name, "index", index, "bytes", bytes, "took", time.Since(start))
 	}
 	return snapshot, err
 }

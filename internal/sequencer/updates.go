@@ -6,12 +6,13 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/sequencer/raftloop"
 )
 
 // updates answers once there are some, or else after a block's time, so that the caller knows that this node lives.
 func (s *sequencer) updates(ctx context.Context, request *protocol.UpdatesRequest) (*protocol.UpdatesReply, error) {
 	var deadline <-chan time.Time
-	for request.OfFollower && s.notes.read().Loss == nil || s.vetCaller(ctx) == nil {
+	for request.OfFollower && s.notes.Read().Loss == nil || s.examiner.VetCaller(ctx) == nil {
 		grown, reply := s.feed.Grown(), s.feed.Read(request)
 		if len(reply.Updates) > 0 {
 			return reply, nil
@@ -26,14 +27,14 @@ func (s *sequencer) updates(ctx context.Context, request *protocol.UpdatesReques
 			return reply, nil
 		}
 	}
-	return nil, errNotLeader
+	return nil, raftloop.ErrNotLeader
 }
 
 // outputs needs no quorum, since a settlement that has been applied never changes.
 func (s *sequencer) outputs(ctx context.Context, request *protocol.OutputsRequest, reply func(*protocol.OutputsReply, error)) {
-	if s.vetCaller(ctx) == nil {
+	if s.examiner.VetCaller(ctx) == nil {
 		reply(s.feed.Outputs(request), nil)
 	} else {
-		reply(nil, errNotLeader)
+		reply(nil, raftloop.ErrNotLeader)
 	}
 }

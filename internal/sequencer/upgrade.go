@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/sequencer/raftloop"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 //
 // Safety does not rest on those answers: a node that goes back afterwards is refused by the others, and does no harm.
 func (s *sequencer) upgrade(ctx context.Context, request *protocol.UpgradeRequest) (*protocol.Head, error) {
-	term, err := onLoop(ctx, s, func() (*uint64, error) { return new(s.status.Term), nil })
+	term, err := raftloop.Call(ctx, s.Loop, func() (*uint64, error) { return new(s.Status.Term), nil })
 	if err != nil {
 		return nil, err
 	}
@@ -32,29 +33,29 @@ func (s *sequencer) upgrade(ctx context.Context, request *protocol.UpgradeReques
 	switch {
 	case err != nil:
 		return nil, err
-	case request.Rules == now.head.Rules:
-		return &now.head, nil
-	case request.Rules < now.head.Rules:
-		return nil, rpc.Errorf(rpc.Invalid, "the log has followed rules %d since position %d, and can't go back to %d", now.head.Rules, now.head.RulesFrom, request.Rules)
+	case request.Rules == now.Head.Rules:
+		return &now.Head, nil
+	case request.Rules < now.Head.Rules:
+		return nil, rpc.Errorf(rpc.Invalid, "the log has followed rules %d since position %d, and can't go back to %d", now.Head.Rules, now.Head.RulesFrom, request.Rules)
 	}
-	if err := allKnow(s.env.Network.Members(), request.Rules); err != nil {
+	if err := allKnow(s.Env.Network.Members(), request.Rules); err != nil {
 		return nil, err
 	}
-	_, err = onLoop(ctx, s, func() (*protocol.None, error) {
-		if s.lead == nil || !s.lead.open || s.status.Term != *term {
-			return nil, errNotLeader
+	_, err = raftloop.Call(ctx, s.Loop, func() (*protocol.None, error) {
+		if s.lead == nil || !s.lead.open || s.Status.Term != *term {
+			return nil, raftloop.ErrNotLeader
 		}
 		s.lead.rules = max(s.lead.rules, request.Rules)
 		return nil, nil
 	})
-	for err == nil && now.head.Rules < request.Rules { // the next record brings them
+	for err == nil && now.Head.Rules < request.Rules { // the next record brings them
 		time.Sleep(10 * time.Millisecond)
 		now, err = s.look(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &now.head, nil
+	return &now.Head, nil
 }
 
 // allKnow says which members have not confirmed that they know the rules.

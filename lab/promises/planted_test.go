@@ -55,7 +55,7 @@ var planted = []plantedBug{
 	{"a sequencer that forgot votes without hearing the others", "P7", "forget", []edit{
 		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
 		// Or else the other nodes' proofs would stop the log.
-		{"sequencer/proof.go", "return p.Seq > 0 &&", "return false &&"},
+		{"sequencer/rejoin/examiner.go", "return p.Seq > 0 &&", "return false &&"},
 		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
 		{"host/engine/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.IsCurrent() {"},

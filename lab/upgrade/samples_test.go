@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 	"weft.dev/weft/lab/upgrade/release1"
 	"weft.dev/weft/lab/upgrade/release2"
 	"weft.dev/weft/lab/upgrade/release3"
@@ -30,7 +30,7 @@ func TestTheStoredNetworkHasWhatItIsFor(t *testing.T) {
 		}
 		for _, s := range file.WithRole(cluster.Sequencer) {
 			env := &node.Env{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, s.Name), Log: slog.New(slog.DiscardHandler)}
-			remains, err := sequencer.ReadRemains(t.Context(), env)
+			remains, err := raftstore.ReadRemains(t.Context(), env)
 			if err != nil {
 				t.Fatalf("%s: %v", s.Name, err)
 			}

@@ -20,7 +20,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/relay/logstore"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 	"weft.dev/weft/lab/upgrade/sample"
 )
 
@@ -66,7 +66,7 @@ func TestHistorysUnsealedBatchesAreThoseOfTheRaftLog(t *testing.T) {
 		folder := node.Config{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: slog.New(slog.DiscardHandler)}
 		log, err := folder.Folder().LogName()
 		must(t, err)
-		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: folder.FS, Dir: folder.Dir, Log: folder.Log})
+		remains, err := raftstore.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: folder.FS, Dir: folder.Dir, Log: folder.Log})
 		must(t, err)
 		unsealed, err := history.ReadUnsealed(t.Context(), objects.Folder(vfs.Default, file.HistoryStore()), log)
 		must(t, err)
@@ -90,7 +90,7 @@ func TestARelaysBatchesAreThoseOfTheRaftLog(t *testing.T) {
 		file, err := cluster.Load(filepath.Join(n.Dir, cluster.FileName))
 		must(t, err)
 		silent := slog.New(slog.DiscardHandler)
-		remains, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: silent})
+		remains, err := raftstore.ReadRemains(t.Context(), &node.Env{Cluster: file, FS: vfs.Default, Dir: launch.NodeFolder(n.Dir, "sequencer-0"), Log: silent})
 		must(t, err)
 		dir := filepath.Join(launch.NodeFolder(n.Dir, "relay-0"), ownership.RelayStore)
 		archive, err := logstore.Open(logstore.Options{FS: vfs.Default, Dir: dir, Log: silent, Damaged: func(err error) { t.Error(err) }})

@@ -29,7 +29,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // withBucket starts a network whose history is in a bucket. The backup has a cluster file of its own.
@@ -85,7 +85,7 @@ func sealMore(t *testing.T, r *hosttest.Rig) {
 // awaitCompaction waits until the sequencer's folder no longer has the log's start, from which a recovery would seal dropped blocks again.
 func awaitCompaction(t *testing.T, r *hosttest.Rig, b *backup.Backup) {
 	r.Until("the Raft log has a snapshot", func() bool {
-		left, err := sequencer.ReadRemains(t.Context(), &node.Env{Cluster: r.File, FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir, Log: b.Log})
+		left, err := raftstore.ReadRemains(t.Context(), &node.Env{Cluster: r.File, FS: r.CopyDisk("sequencer-0"), Dir: nodetest.Dir, Log: b.Log})
 		time.Sleep(time.Second) // each look derives the whole log
 		return err == nil && len(left.Batches) > 0 && left.Batches[0].Seq > 1
 	})

@@ -21,7 +21,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // Every relay and sequencer is lost. The writer has had the newest blocks, which it must not seal.
@@ -90,7 +90,7 @@ func TestASurvivorWithADamagedArchiveStillGivesItsRaftLog(t *testing.T) {
 	}
 
 	// With nothing left to read, the recovery must not pass for one that has used a survivor.
-	mustSucceed(t, survivor.RemoveAll(nodetest.Dir+"/"+sequencer.RaftFolders[0]))
+	mustSucceed(t, survivor.RemoveAll(nodetest.Dir+"/"+raftstore.RaftFolders[0]))
 	for _, name := range names {
 		if strings.HasPrefix(name, "MANIFEST") {
 			mustSucceed(t, survivor.Remove(nodetest.Dir+"/relay/"+name)) // one flipped bit there would be set right

@@ -18,7 +18,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node/nodetest"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // Whatever has a state that is not certain to be of the new log's past must be out of the reach of later backups and restores.
@@ -84,7 +84,7 @@ func TestASurvivorThatCannotBeLookedAtIsNotPassedOver(t *testing.T) {
 	b := newBackup(t, r)
 	logs := outrunHistory(t, r, b)
 	logs[0].FS = errorfs.Wrap(logs[0].FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if strings.HasPrefix(op.Path, nodetest.Dir+"/"+sequencer.RaftFolders[0]) {
+		if strings.HasPrefix(op.Path, nodetest.Dir+"/"+raftstore.RaftFolders[0]) {
 			return &fs.PathError{Op: "stat", Path: op.Path, Err: syscall.EACCES}
 		}
 		return nil

@@ -20,7 +20,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 func changeTeams(t *testing.T, r *hosttest.Rig, changes ...protocol.TeamChange) {
@@ -77,7 +77,7 @@ func TestARecoveryKeepsTheChangesOfTeamsThatFollowedTheBackup(t *testing.T) {
 				r.Check()
 				r.Stop("sequencer-0")
 				disk := r.FS("sequencer-0")
-				lost := sequencer.RaftFolders
+				lost := raftstore.RaftFolders
 				if c.hasOnlyRaft {
 					lost = []string{"relay"}
 				}

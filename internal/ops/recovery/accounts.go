@@ -13,7 +13,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/order"
 )
 
 // recount returns the teams with the accounts as of the recovered log's end. It is done once, and not by each restore, so that all sequencers get the same.
@@ -31,7 +31,7 @@ func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.Save
 		p.Log.Warn("the teams' accounts include transactions that are lost", "upTo", teams.Export.Position)
 		base = teams.Export
 	}
-	recount, err := sequencer.NewRecount(teams.Export, base)
+	recount, err := order.NewRecount(teams.Export, base)
 	if err != nil {
 		p.Log.Warn("the teams' accounts stay as they were saved", "error", err)
 		return teams
@@ -117,7 +117,7 @@ func (p *plan) lastOwnerIn(ctx context.Context, snapshot, scratch backup.Folder)
 }
 
 // rememberCreations runs an entry again if it may have created contracts, since its record does not name them.
-func rememberCreations(ctx context.Context, recount *sequencer.Recount, runner *history.Runner, r *segment.Record) error {
+func rememberCreations(ctx context.Context, recount *order.Recount, runner *history.Runner, r *segment.Record) error {
 	if r.Verdict != entry.Committed || !slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Write && c.Kind == entry.Code }) {
 		return nil
 	}

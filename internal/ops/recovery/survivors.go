@@ -18,7 +18,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // archiveFolder is where a relay or a sequencer has its archive, in its own folder.
@@ -30,10 +30,10 @@ type remnant struct {
 	name    string // of its node, or "" if its label is lost
 	log     uint64 // 0 if its label is lost; the chain of hashes still tells
 	archive *logstore.Archive
-	raft    *sequencer.Remains
+	raft    *raftstore.Remains
 	// unreadable says that one of those two is empty only because it is damaged.
 	unreadable bool
-	ledger     func() (*sequencer.LedgerRemains, error) // nil unless it has a Raft log
+	ledger     func() (*raftstore.LedgerRemains, error) // nil unless it has a Raft log
 }
 
 func (r *remnant) String() string {
@@ -44,7 +44,7 @@ func (r *remnant) String() string {
 func (r *remnant) lastSeq() uint64 { return max(r.archive.Head().Seq, r.raft.Head.Seq) }
 
 func holdsLog(f backup.Folder) bool {
-	return f.In(archiveFolder).Exists() || f.In(sequencer.RaftFolders[0]).Exists()
+	return f.In(archiveFolder).Exists() || f.In(raftstore.RaftFolders[0]).Exists()
 }
 
 // configOf is for reading what a stopped node's folder says of itself.
@@ -62,7 +62,7 @@ func nodeFolders(f backup.Folder) (found []backup.Folder, _ error) {
 		candidates = backup.NodesOf(f) // without any, the error below says what is wrong
 	}
 	for _, own := range candidates {
-		if err := checkMounted(own, own.In(archiveFolder), own.In(sequencer.RaftFolders[0])); err != nil {
+		if err := checkMounted(own, own.In(archiveFolder), own.In(raftstore.RaftFolders[0])); err != nil {
 			return nil, err
 		}
 		if isNodes(own) {
@@ -108,20 +108,20 @@ func checkMounted(places ...backup.Folder) error {
 // openRemnant copies a node's folder to another, and reads that. Its archive must be closed.
 // Damage may be why the log was lost, so one damaged part does not keep the other from being read.
 func openRemnant(ctx context.Context, b *backup.Backup, from, work backup.Folder, imports *backup.ImportFinder) (r *remnant, err error) {
-	r = &remnant{origin: from.Path, name: configOf(b, from).Folder().NodeName(), raft: &sequencer.Remains{}}
+	r = &remnant{origin: from.Path, name: configOf(b, from).Folder().NodeName(), raft: &raftstore.Remains{}}
 	if r.log, err = configOf(b, from).Folder().LogName(); err != nil {
 		return nil, err
 	}
-	for _, name := range append([]string{archiveFolder}, sequencer.RaftFolders...) {
+	for _, name := range append([]string{archiveFolder}, raftstore.RaftFolders...) {
 		if from.In(name).Exists() {
 			if err := from.In(name).SalvageTo(work.In(name)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if work.In(sequencer.RaftFolders[0]).Exists() {
-		r.ledger = func() (*sequencer.LedgerRemains, error) { return readRaft(ctx, imports, work, sequencer.ReadLedger) }
-		raft, err := readRaft(ctx, imports, work, sequencer.ReadRemains)
+	if work.In(raftstore.RaftFolders[0]).Exists() {
+		r.ledger = func() (*raftstore.LedgerRemains, error) { return readRaft(ctx, imports, work, raftstore.ReadLedger) }
+		raft, err := readRaft(ctx, imports, work, raftstore.ReadRemains)
 		switch {
 		case err == nil:
 			r.raft = raft

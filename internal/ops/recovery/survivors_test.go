@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/relay/logstore"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // raftRemnant returns a sequencer's, with an empty archive and batches of these hashes.
@@ -21,7 +21,7 @@ func raftRemnant(t *testing.T, term, committed uint64, hashes ...uint64) *remnan
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = archive.Close() })
-	raft := &sequencer.Remains{Committed: committed, End: protocol.LogEnd{Term: term, Index: uint64(len(hashes))}}
+	raft := &raftstore.Remains{Committed: committed, End: protocol.LogEnd{Term: term, Index: uint64(len(hashes))}}
 	for _, hash := range hashes {
 		raft.Batches = append(raft.Batches, &entry.Batch{Seq: raft.Head.Seq + 1, Parent: raft.Head.Hash, Hash: hash})
 		raft.Head = protocol.Head{Seq: raft.Head.Seq + 1, Hash: hash}

@@ -14,7 +14,8 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/relay/logstore"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // firstTeams returns the teams at the genesis in place of lost ones. Unless history has every change since, that takes the operator's word,
@@ -31,7 +32,7 @@ func (p *plan) firstTeams(ctx context.Context, loss error) (backup.SavedTeams, e
 		return backup.SavedTeams{}, askWithoutTeams(loss)
 	}
 	p.Log.Info("making the teams again from history", "why", loss)
-	return backup.SavedTeams{Export: sequencer.FirstTeams(p.Cluster), Log: p.base.Log, Keyless: !isKnown}, nil
+	return backup.SavedTeams{Export: raftstore.FirstTeams(p.Cluster), Log: p.base.Log, Keyless: !isKnown}, nil
 }
 
 // recordsTeams is false under rules 1, whose batches have no settings. The next batch has those of every team.
@@ -64,7 +65,7 @@ func (p *plan) updateTeams(ctx context.Context, teams backup.SavedTeams) (backup
 			teams.Later[i].Keys = nil
 		}
 		var leftOut []string
-		if teams.Export, leftOut, err = sequencer.UpdateTeams(teams.Export, teams.Later); err != nil {
+		if teams.Export, leftOut, err = order.UpdateTeams(teams.Export, teams.Later); err != nil {
 			return teams, err
 		}
 		if leftOut != nil {
@@ -74,7 +75,7 @@ func (p *plan) updateTeams(ctx context.Context, teams backup.SavedTeams) (backup
 	for _, store := range p.stores {
 		revocations, err := teamadmin.Preserved(ctx, store)
 		if err == nil && revocations != nil {
-			teams.Export, _, err = sequencer.UpdateTeams(teams.Export, revocations)
+			teams.Export, _, err = order.UpdateTeams(teams.Export, revocations)
 		}
 		if err != nil {
 			return teams, fmt.Errorf("reading the revoked keys in %v: %w", store, err)

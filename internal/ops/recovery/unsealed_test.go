@@ -8,7 +8,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 func TestARecoveryDoesNotEndAtAHoleInTheUnsealedBatches(t *testing.T) {
@@ -40,9 +40,9 @@ func TestARecoveryDoesNotEndInsideAHoleOfHistorysOwnBatches(t *testing.T) {
 
 func TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt(t *testing.T) {
 	end := protocol.LogEnd{Term: 1, Index: 9}
-	doubted, whole := &sequencer.Remains{End: end, EndInDoubt: true}, &sequencer.Remains{End: end}
-	damaged := &sequencer.Remains{End: end, Lost: protocol.LogEnd{Term: 1, Index: 10}}
-	left := func(name string, raft *sequencer.Remains) *remnant {
+	doubted, whole := &raftstore.Remains{End: end, EndInDoubt: true}, &raftstore.Remains{End: end}
+	damaged := &raftstore.Remains{End: end, Lost: protocol.LogEnd{Term: 1, Index: 10}}
+	left := func(name string, raft *raftstore.Remains) *remnant {
 		return &remnant{origin: "/" + name, name: name, raft: raft}
 	}
 	three := []cluster.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
@@ -58,7 +58,7 @@ func TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt(t *testing.T) {
 		"all of three":              {three, remnants{left("a", doubted), left("b", doubted), left("c", doubted)}, nil},
 		"two of three":              {three, remnants{left("a", doubted), left("b", whole), left("b", whole)}, []string{"/a"}},
 		"the third is damaged":      {three, remnants{left("a", doubted), left("b", whole), left("c", damaged)}, []string{"/a"}},
-		"the third is empty":        {three, remnants{left("a", doubted), left("b", whole), left("c", new(sequencer.Remains))}, []string{"/a"}},
+		"the third is empty":        {three, remnants{left("a", doubted), left("b", whole), left("c", new(raftstore.Remains))}, []string{"/a"}},
 	} {
 		if got := c.left.unconfirmedEnds(c.sequencers); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the unconfirmed ends are %q, not %q", what, got, c.want)

@@ -12,7 +12,8 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 const (
@@ -58,7 +59,7 @@ func restoreSequencer(ctx context.Context, b *backup.Backup, id backup.Identity,
 	if err != nil {
 		return "", err
 	}
-	if teams.Export, err = sequencer.ReserveTeams(teams.Export, teams.LastNumber); err != nil {
+	if teams.Export, err = order.ReserveTeams(teams.Export, teams.LastNumber); err != nil {
 		return "", err
 	}
 	quarantines, err := b.LoadQuarantines()
@@ -73,7 +74,7 @@ func restoreSequencer(ctx context.Context, b *backup.Backup, id backup.Identity,
 	if err := UseUpSeed(b, id, own.Env.Self.Name, seeding); err != nil {
 		return "", err
 	}
-	if err := sequencer.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
+	if err := raftstore.Seed(ctx, own, l, teams.Export, quarantines[id.Log]); err != nil {
 		return "", err
 	}
 	if err := own.Bind(); err != nil {

@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 var byName = map[cluster.Role]node.Role{
@@ -33,7 +34,7 @@ var byName = map[cluster.Role]node.Role{
 
 // Gateways and lanes store nothing but their labels.
 var inspectors = map[cluster.Role]func(*node.Env) error{
-	cluster.Sequencer: sequencer.Inspect,
+	cluster.Sequencer: raftstore.Inspect,
 	cluster.Relay:     relay.Inspect,
 	cluster.History:   history.Inspect,
 	cluster.Host:      host.Inspect,

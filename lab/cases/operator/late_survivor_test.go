@@ -23,7 +23,7 @@ import (
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 	"weft.dev/weft/lab/fault"
 	"weft.dev/weft/lab/testnet"
 )
@@ -159,10 +159,10 @@ func TestAnOldDiskDoesNotHelpARecoveryToVouch(t *testing.T) {
 // lastBatch returns where a stopped sequencer's Raft log ends, committed or not.
 func (n *network) lastBatch(name string) uint64 {
 	env := &node.Env{Cluster: n.File, FS: vfs.Default, Dir: n.T.TempDir(), Log: slog.New(slog.DiscardHandler)}
-	for _, folder := range sequencer.RaftFolders {
+	for _, folder := range raftstore.RaftFolders {
 		n.Must(os.CopyFS(filepath.Join(env.Dir, folder), os.DirFS(filepath.Join(launch.NodeFolder(n.Dir, name), folder))))
 	}
-	remains, err := sequencer.ReadRemains(n.T.Context(), env)
+	remains, err := raftstore.ReadRemains(n.T.Context(), env)
 	n.Must(err)
 	return remains.Head.Seq
 }
