@@ -2,8 +2,12 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 // A Refusal says that a submission will never execute.
@@ -43,4 +47,65 @@ func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
 		return &Refusal{Message: fmt.Sprintf("sender not an eoa: address %s", sender), Used: true}
 	}
 	return &Refusal{Message: fmt.Sprintf("nonce too low: address %s, tx: %d state: %d", sender, nonce, max(next, nonce+1)), Used: true}
+}
+
+// Copies asks a gateway what it knows of transactions that their clients may have sent there too.
+var Copies = rpc.Define[CopiesRequest, CopiesReply](103, "Copies", gateway)
+
+// A CopiesRequest names transactions.
+type CopiesRequest struct {
+	Hashes []common.Hash
+}
+
+// A CopiesReply lists those that the gateway may yet have run, and those that it has lately told to try again.
+type CopiesReply struct {
+	Held    []common.Hash
+	Refused []common.Hash
+	Ages    []time.Duration // see AgeOf
+}
+
+// AgeOf returns how long ago Refused[i] was last refused. Earlier builds don't say, so their refusals count as new.
+func (r *CopiesReply) AgeOf(i int) time.Duration {
+	if i >= len(r.Ages) {
+		return 0
+	}
+	return r.Ages[i]
+}
+
+//msgp:tuple BacklogNews LateArrival Resend Original
+
+// TellBacklog passes between gateways while transactions wait there for long. It is not sent again.
+var TellBacklog = rpc.Define[BacklogNews, None](93, "TellBacklog", gateway).Batched()
+
+// BacklogNews lets a gateway that gets a resend wait for the gateway that has the original.
+type BacklogNews struct {
+	Gateway string
+	// Moving means that the gateway has just finished a transaction of its backlog.
+	Moving    bool
+	Arrivals  []LateArrival
+	Resends   []Resend
+	Originals []Original
+}
+
+// A LateArrival tells of a transaction that has joined a gateway's backlog, or has been turned away.
+type LateArrival struct {
+	ID        uint64 // the first bytes of its hash
+	AgeMicros uint32
+	Held      bool // it is in the backlog
+}
+
+// A Resend asks for an Original, within a time.
+type Resend struct {
+	Ticket         uint64
+	Hash           common.Hash
+	PatienceMicros uint32
+}
+
+// An Original answers a Resend. Without an Outcome it says only that the gateway will give none.
+type Original struct {
+	Ticket  uint64
+	Hash    common.Hash
+	Sender  common.Address
+	Place   entry.Place
+	Outcome *entry.Outcome // final, and as much of it as a receipt needs
 }

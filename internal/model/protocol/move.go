@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 
 	"weft.dev/weft/internal/model/entry"
@@ -95,4 +96,13 @@ type MovesRequest struct {
 type MovesReply struct {
 	Placements []entry.Placement
 	Moves      []MoveState
+}
+
+// Describe says how far a move has got, in words for an operator.
+func (move *MoveState) Describe() string {
+	verb := map[MovePhase]string{
+		Copying: "copying from", Dropping: "switched; dropping from", Cancelling: "cancelled; dropping from",
+		Superseded: "cancelled, and moved elsewhere since; dropping from",
+	}[move.Phase]
+	return fmt.Sprintf("%s group %d (%d of %d), %d keys so far", verb, move.Groups[move.Scanned], move.Scanned+1, len(move.Groups), move.Keys)
 }

@@ -1,5 +1,5 @@
-// Package protocol is the schema of every call between nodes: one file for each
-// role that answers. Encodings are generated from these definitions.
+// Package protocol is the schema of every call between nodes: one file for each role that answers, and one for
+// each protocol that several roles share. Encodings are generated from these definitions.
 package protocol
 
 import (

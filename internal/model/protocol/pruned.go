@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/rpc"
@@ -23,4 +24,14 @@ func OldestState(err error) (oldest entry.Position, isPruned bool) {
 	}
 	_, err = fmt.Sscanf(failure.Message, prunedState, new(entry.Position), &oldest)
 	return oldest, err == nil
+}
+
+const keepsOnly = "pruned history unavailable: this network keeps only "
+
+// GoneForGood returns the rpc.Pruned for what the operator has chosen not to keep. Unlike a gap in history, nobody will bring that back.
+func GoneForGood(kept string) error { return rpc.Errorf(rpc.Pruned, "%s%s", keepsOnly, kept) }
+
+// IsGoneForGood recognises that error, also from another node.
+func IsGoneForGood(err error) bool {
+	return rpc.CodeOf(err) == rpc.Pruned && strings.Contains(err.Error(), keepsOnly)
 }

@@ -1,6 +1,8 @@
 package protocol
 
-import "weft.dev/weft/internal/platform/rpc"
+import (
+	"weft.dev/weft/internal/platform/rpc"
+)
 
 //msgp:tuple RaftRequest Fitness LogEnd Survey Report Membership RaftSnapshotRequest RaftSnapshotReply
 
@@ -118,3 +120,84 @@ type RaftSnapshotRequest struct {
 type RaftSnapshotReply struct {
 	Data []byte
 }
+
+//msgp:tuple Clocks
+
+// Clocks are a sequencer's opinions of the time, in Unix milliseconds. See clock.Reading.
+type Clocks struct {
+	WallMs, ReckonedMs, StampMs int64
+	// StoppedAtMs is the log's time if the sender leads and awaits the operator's word, and otherwise 0.
+	StoppedAtMs int64
+}
+
+// Sequencers call these only once the log follows rules 3. Package consensus explains pledges.
+var (
+	// TellPledges delivers a message from one sequencer to another.
+	TellPledges = rpc.Define[Pledges, None](42, "TellPledges", sequencer)
+	// Spend has any node act as a notary.
+	Spend = rpc.Define[SpendRequest, SpendReply](43, "Spend", sequencer)
+)
+
+// A PledgeID names one of the pledges of a sequencer's life.
+type PledgeID struct{ Life, Serial uint64 }
+
+// A Pledge is a sequencer's word that it takes part in Raft with no voters but the holders, until the pledge is spent.
+type Pledge struct {
+	ID       PledgeID
+	Holders  []Holder
+	Notaries []Notary
+	// What the sequencer had when it gave its word.
+	Term, Commit uint64
+	End          LogEnd
+}
+
+// A Holder is a life of a voter, with its count of the pledger's lives.
+type Holder struct{ ID, Life, Counted uint64 }
+
+// A Notary is a life of any node, which remembers who was the first to spend each pledge there.
+type Notary struct {
+	ID, Life uint64
+	Machine  uint64 // the same for nodes that fail together
+}
+
+// Pledges is what one voter tells another. It is also a sign of life.
+type Pledges struct {
+	Own  *Pledge // the sender's, if the receiver is to hold it
+	Held *Pledge // the receiver's, if it has restarted, or if the sender would vouch for that pledge
+}
+
+// A SpendRequest spends a pledge. The zero value only asks for the notary's life.
+type SpendRequest struct {
+	Pledge PledgeID
+	By     uint64 // a life of the pledger
+}
+
+// A SpendReply answers a SpendRequest.
+type SpendReply struct {
+	Life  uint64 // the notary's
+	First uint64 // the life that first spent the pledge there
+}
+
+// Detour has a sequencer carry the bytes of a gateway's connection to another sequencer. TLS runs inside, from end to end.
+var Detour = rpc.Define[DetourRequest, DetourReply](44, "Detour", gateway)
+
+// A DetourStep is what a DetourRequest does with the connection.
+type DetourStep uint8
+
+const (
+	DetourOpen DetourStep = iota + 1 // which closes the gateway's earlier one to the same sequencer
+	DetourWrite
+	DetourRead // which waits for bytes
+	DetourClose
+)
+
+// A DetourRequest is one step. The caller has at most one write and one read under way.
+type DetourRequest struct {
+	To         string
+	Connection uint64 // a random number
+	Step       DetourStep
+	Bytes      []byte
+}
+
+// A DetourReply has what a read found.
+type DetourReply struct{ Bytes []byte }

@@ -3,8 +3,10 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/tinylib/msgp/msgp"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -270,4 +272,31 @@ func (d *ProposalDecoder) UncompressedBytes() int { return len(d.requests) }
 // Size estimates the bytes of memory that the decoder holds.
 func (d *ProposalDecoder) Size() int {
 	return cap(d.requests) + 256*cap(d.settled) + 320*cap(d.submissions) + 128*max(cap(d.claims), d.claimCount)
+}
+
+// irreplaceableFlag is in the byte after a record's header.
+const irreplaceableFlag = 1
+
+// IsIrreplaceable reports whether a record has a transaction, a move or a change of teams, or has an unknown form.
+// A recovery needs nothing else of it: settlements are computed again, and filters end with their log.
+// It runs before each record is written, and so decodes only those of earlier releases.
+func IsIrreplaceable(record []byte) bool {
+	rest, err := msgp.Skip(record)
+	if err != nil {
+		return true
+	}
+	if len(rest) > 0 {
+		return rest[0] != 0
+	}
+	var whole ProposalDecoder
+	return whole.Decode(record) != nil || slices.ContainsFunc(whole.Requests, (*SubmitRequest).isIrreplaceable)
+}
+
+// isIrreplaceable takes a request in either form, but not a compressed one.
+func (r *SubmitRequest) isIrreplaceable() bool {
+	if r == nil {
+		return false
+	}
+	hasSubmissions := len(r.Submissions) > 0 || len(r.Packed) > 0 && r.Packed[0] != 0
+	return hasSubmissions || r.Move != nil || r.Team != nil
 }

@@ -177,3 +177,82 @@ type Step struct {
 	Name   string
 	Micros int64
 }
+
+// A LogHealth is what a sequencer knows of whether transactions get through.
+type LogHealth struct {
+	Rules     compat.Version
+	RulesFrom entry.Position
+	// StillMs is the time since it applied a record. A leader proposes one for every block, even when idle.
+	StillMs int64
+	Causes  []string // of that, if it is long and the sequencer leads
+	Crowded bool     // it takes only new transactions that can't be void
+	// Unlisted are sequencers that count in the quorum, but are not on the list of nodes.
+	Unlisted []string `msg:",omitempty"`
+
+	// The rest is as of one of its last records.
+	ClockErrorMs int64 // how far its wall clock is ahead of the log's time
+	Backlog      Backlog
+	SilentMs     map[string]int64 // for each gateway, the log's time since its last request
+}
+
+// A Backlog sums up the saved transactions whose outcome the log has yet to hear of.
+type Backlog struct {
+	Count    int
+	Oldest   Unfinished
+	MostVoid Unfinished
+}
+
+// An Unfinished is one such transaction, or zero.
+type Unfinished struct {
+	Hash  common.Hash
+	To    common.Address // zero for a creation
+	AgeMs int64          // since its first attempt
+	Voids int
+	// Its latest attempt.
+	Position entry.Position
+	Groups   []entry.Group
+	Void     bool
+}
+
+// Confirm gives a node the operator's "yes" to one of the questions in its HealthReply. It needs no leader.
+// It fails with rpc.Invalid if the answer can't be right. Sending it again is safe.
+var Confirm = rpc.Define[Answer, AnswerReply](119, "Confirm", operator)
+
+// A Topic is a kind of question, in one word. Programs may go by it, so it never changes.
+type Topic string
+
+const (
+	TopicTime      Topic = "time"           // are the sequencers' clocks right?
+	TopicLogEnd    Topic = "log-end"        // do the sequencers' disks have all that was saved?
+	TopicLone      Topic = "lone-sequencer" // has the only sequencer the disk that it last ran on?
+	TopicAnonymous Topic = "anonymous"      // is the cluster file's anonymous quota the one that the log began with?
+
+	TopicStoreOwner Topic = "store-owner" // is a store without marks this node's own?
+	TopicStoreSide  Topic = "store-side"  // is a host's store of the running log, though no hash links them?
+	TopicUnaudited  Topic = "unaudited"   // are the first release's receipts right, where history can't run their entries again?
+)
+
+// A Question is what a node can't tell, and will not guess. The only answer is "yes": otherwise the operator mends the cause.
+// Its texts are for an operator, begin in lower case, and have no full stop.
+type Question struct {
+	ID      string // drawn when it is asked, so that an answer fits no other question
+	Topic   Topic
+	Unknown string // completes "NODE can't tell", such as "whether its disk is the one that it last ran on"
+	Risk    string // what a wrong "yes" costs
+	Instead string // what else settles it
+}
+
+func (q Question) String() string {
+	return fmt.Sprintf(`can't tell %s. To say yes, run "weft confirm %s". If that is wrong, %s. Or else %s`, q.Unknown, q.ID, q.Risk, q.Instead)
+}
+
+// An Answer is "yes" to one question.
+type Answer struct {
+	ID     string
+	WallMs int64 // the time on the operator's clock, in Unix milliseconds
+}
+
+// An AnswerReply says whether an answer has counted. It has not if the node no longer asks that question.
+type AnswerReply struct {
+	Taken bool
+}
