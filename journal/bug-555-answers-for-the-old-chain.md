@@ -21,7 +21,17 @@ The importer checks the roots over everything, and then keeps only the balances 
 | An address's list | Its last page has a next one, which is an error | An error at once would hide the transactions that there are. This is how a list ends at dropped history too |
 | `latest` in the first 100 ms | Waits for the first block's end | It was the dumped block |
 
-For the network's first 256 blocks, `BLOCKHASH` of the dumped block is still the first block's made-up parent, and not zero. A cluster file that lists a system contract keeps it, as earlier releases did.
+A cluster file that lists a system contract keeps it, as earlier releases did.
+
+## The dumped block's hash
+The first fix left one made-up answer. The first block's parent was the hash of an empty header with the dumped block's number, and `BLOCKHASH` gave that for 256 blocks.
+A contract that had committed to the dumped block got a value that looked true, and that anybody could have worked out beforehand.
+
+| Option | |
+|---|---|
+| Have `BLOCKHASH` give zero, and keep the parent | The opcode and the header would disagree |
+| Take the true hash from the operator | No dump has it, so nothing could check it. The 255 blocks before it would still be unknown |
+| **The parent is zero** | `BLOCKHASH` follows from it, and contracts already take zero for a block that is out of reach |
 
 ## Tests
-`TestNoMethodAnswersForTheOldChain` and `TestSystemContractsCountForTheRootAndKeepOnlyTheirBalances`, in `internal/ops/importer`.
+`TestNoMethodAnswersForTheOldChain`, `TestNoHashIsMadeUpForABlockOfTheOldChain` and `TestSystemContractsCountForTheRootAndKeepOnlyTheirBalances`, in `internal/ops/importer`.

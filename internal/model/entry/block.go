@@ -84,12 +84,13 @@ func HeaderAfter(parent common.Hash, number, time uint64, mix common.Hash) *type
 	return (&stamp{number, time, mix, true}).header(parent)
 }
 
-// GenesisAncestry returns that of the empty block before a log's first.
+// GenesisAncestry returns that of the block before a log's first. Unless that is block 0 it was another chain's, and its hash is
+// unknown. It is then zero, as BLOCKHASH is for any block that is out of reach.
 func GenesisAncestry(number uint64) Ancestry {
 	if number == 0 {
 		return ""
 	}
-	return (&lineage{base: genesisHeader(number).Hash(), number: number}).encode()
+	return (&lineage{number: number}).encode()
 }
 
 // genesisHeader differs from block 0's only in its number.

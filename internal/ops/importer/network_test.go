@@ -237,7 +237,7 @@ func (n *network) checkBlocks() {
 	ctx, client := n.t.Context(), must(ethclient.Dial(n.File.URLs()[0]))
 	defer client.Close()
 	first := must(client.BlockByNumber(ctx, big.NewInt(dumpedBlock+1)))
-	if first.ParentHash() != entry.GenesisAncestry(dumpedBlock).Hash() {
+	if first.ParentHash() != (common.Hash{}) {
 		n.t.Errorf("the first block is %+v", first.Header())
 	}
 	for _, old := range []*big.Int{new(big.Int), big.NewInt(dumpedBlock - 1), big.NewInt(dumpedBlock)} {

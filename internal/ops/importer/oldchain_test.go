@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/tidwall/gjson"
@@ -121,6 +123,24 @@ func TestNoMethodAnswersForTheOldChain(t *testing.T) {
 	defer must(client.SubscribeFilterLogs(t.Context(), ethereum.FilterQuery{Addresses: []common.Address{counter}}, logs)).Unsubscribe()
 	n.round()
 	n.until("the subscription has both logs", func() bool { return len(logs) == 2 })
+}
+
+func TestNoHashIsMadeUpForABlockOfTheOldChain(t *testing.T) {
+	if clocktest.Run(t, TestNoHashIsMadeUpForABlockOfTheOldChain) {
+		return
+	}
+	n := newNetwork(t, cluster.DefaultRetentionSeconds)
+	n.round()
+	first, zero := must(n.ask("eth_getBlockByNumber", `"earliest",false`)), common.Hash{}.Hex()
+	if got := first.Get("parentHash").Str; got != zero {
+		t.Errorf("the first block's parent is %s", got)
+	}
+	for block, want := range map[int]string{dumpedBlock - 1: zero, dumpedBlock: zero, dumpedBlock + 1: first.Get("hash").Str} {
+		code := program.New().Push(block).Op(vm.BLOCKHASH).Push(0).Op(vm.MSTORE).Return(0, 32).Bytes()
+		if got := must(n.ask("eth_call", fmt.Sprintf(`{"data":"%#x"},"latest"`, code))).Str; got != want {
+			t.Errorf("BLOCKHASH of block %d is %s, and not %s", block, got, want)
+		}
+	}
 }
 
 func TestSystemContractsCountForTheRootAndKeepOnlyTheirBalances(t *testing.T) {

@@ -31,7 +31,10 @@ type Chain struct {
 func NewChain() *Chain { return chainFrom(0) }
 
 func chainFrom(genesis uint64) *Chain {
-	return &Chain{genesis, []common.Hash{HashOfHeader(common.Hash{}, Block{Number: genesis})}}
+	if genesis > 0 { // it is another chain's block, whose hash is unknown
+		return &Chain{genesis, []common.Hash{{}}}
+	}
+	return &Chain{0, []common.Hash{HashOfHeader(common.Hash{}, Block{})}}
 }
 
 // Reach notes that the log has come to a block, which must be the last one or the next.
