@@ -16,10 +16,10 @@ all of a search's answers had one second together, and a late answer counts as n
 | Have waiting nodes answer each other | They would have to serve calls before their folders are checked |
 | **The sequencers search for the others** | Chosen, and the only one that was built |
 
-- A sequencer searches for itself, as before. Any other node pings the sequencers, and waits if one of them is older. Otherwise it asks one to search.
+- A sequencer searches for itself, as before. Any other node pings the sequencers, and waits if one of them is older. Otherwise, if most of them answer, it asks one to search.
 - Callers share a search, but only one that began after their call arrived. The answer counts only if the sequencer's list has the caller's names.
 - A search has 128 answers open at once, and each has a second of its own.
-- If no sequencer answers, a node searches for itself, first at a random time and then once in an eighth of a second for each node on its list. That is 150 s with 1,200 nodes. So each node is asked about eight times a second, whatever the size.
+- Without their word, a node searches for itself, first at a random time and then once in an eighth of a second for each node on its list. That is 150 s with 1,200 nodes. So each node is asked about eight times a second, whatever the size.
 
 | 150 hosts start after the sequencers, on the fake clock | Dials to hosts |
 |---|---|
@@ -29,6 +29,9 @@ all of a search's answers had one second together, and a late answer counts as n
 No larger network was run.
 
 **What differs.** An older node that a host can reach, and the answering sequencer can't, no longer holds that host back, unless it is a sequencer itself.
-The answering sequencer has then converted its own folder, or has a new one.
+Most sequencers have then converted their folders, or have new ones, so the way back was closed already.
 
-**Tests.** `go test ./internal/platform/node -run 'Search|OldFolder'`.
+**At first any one sequencer's word counted.** One that was cut off from the last older node converted its own folder, which a wipe would have undone. But it then had every host convert too,
+while the other sequencers and the hosts themselves could still reach that node. In `TestOneSequencerThatMissesAnOlderNodeSpeaksForNobody` six nodes converted, and now one does. The majority costs nothing, since no network runs without it.
+
+**Tests.** `go test ./internal/platform/node -run 'Search|OldFolder|SpeaksForNobody'`.

@@ -27,7 +27,7 @@ const (
 	olderPatience = time.Second
 	// A search has so many nodes' answers open at once, so that none is late for the searcher's own handshakes.
 	askedAtOnce = 128
-	// A node that no sequencer answers makes its own search once in ownSearchPerNode for each node on its list.
+	// A node that has no word from the sequencers makes its own search once in ownSearchPerNode for each node on its list.
 	// So together such nodes ask each other node eight times a second, however many they are.
 	ownSearchPerNode = time.Second / 8
 )
@@ -44,7 +44,7 @@ func (e *Env) awaitOlderNodes(ctx context.Context, r *protocol.Roster) error {
 	defer sequencers.Close()
 	searchEvery := time.Duration(len(r.Nodes)) * ownSearchPerNode
 	searchAt := time.Now().Add(rand.N(searchEvery + 1))
-	awaited := "a sequencer's word that no node of an earlier release runs"
+	awaited := "the sequencers' word that no node of an earlier release runs"
 	for said := ""; ; wait.For(ctx, olderPatience) {
 		var older *protocol.OlderNodes
 		if e.Self.Role != cluster.Sequencer {
@@ -70,10 +70,16 @@ func (e *Env) awaitOlderNodes(ctx context.Context, r *protocol.Roster) error {
 }
 
 // askSequencers returns those of them that are older, or else what one has found among all nodes. It returns nil if none says.
+//
+// A sequencer that is cut off from the older nodes finds none. So its word counts only once most sequencers run this release:
+// until then the way back is open, and from then on it is not.
 func askSequencers(ctx context.Context, sequencers []*peers.Member, all []cluster.Node) *protocol.OlderNodes {
 	older, current := sortByRelease(ctx, sequencers)
 	if len(older) > 0 {
 		return &protocol.OlderNodes{Count: len(older), First: older[0].Name}
+	}
+	if len(current) <= len(sequencers)/2 {
+		return nil
 	}
 	longestSearch := olderPatience * time.Duration(2+len(all)/askedAtOnce)
 	for _, m := range current {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ type upgrade struct {
 	t              *testing.T
 	hosts          []cluster.Node
 	dials, started atomic.Int64
+	cutOff         string // a node that reaches no host
 }
 
 func newUpgrade(t *testing.T, groups int) *upgrade {
@@ -51,8 +53,17 @@ func (u *upgrade) start(nodes ...cluster.Node) {
 		return u.Sockets.Dial(ctx, addr)
 	})
 	for _, self := range nodes {
+		network := counted
+		if self.Name == u.cutOff {
+			network = sockets.WithDial(u.Sockets, func(ctx context.Context, addr string) (net.Conn, error) {
+				if isHost[addr] {
+					return nil, syscall.EHOSTUNREACH
+				}
+				return u.Sockets.Dial(ctx, addr)
+			})
+		}
 		config := node.Config{
-			Self: self, Cluster: u.File, Certs: certs.Beside(u.Path), FS: u.FS(self.Name), Dir: nodetest.Dir, Sockets: counted,
+			Self: self, Cluster: u.File, Certs: certs.Beside(u.Path), FS: u.FS(self.Name), Dir: nodetest.Dir, Sockets: network,
 			Log: slog.New(slog.DiscardHandler), Inspect: func(*node.Env) error { return nil },
 		}
 		ended := make(chan error, 1)
@@ -102,6 +113,22 @@ func TestAnEarlierSearchCountsForNoNodeThatStartsLater(t *testing.T) {
 	stop := u.AnswerAsRelease3(u.hosts[1].Name)
 	u.start(u.hosts[2:]...)
 	u.expectStarted(4, time.Minute)
+	stop()
+	u.expectStarted(2+len(u.hosts), 10*time.Second)
+}
+
+func TestOneSequencerThatMissesAnOlderNodeSpeaksForNobody(t *testing.T) {
+	if clocktest.Run(t, TestOneSequencerThatMissesAnOlderNodeSpeaksForNobody) {
+		return
+	}
+	u := newUpgrade(t, 2)
+	sequencers := u.File.WithRole(cluster.Sequencer)
+	u.cutOff = sequencers[0].Name
+	stop := u.AnswerAsRelease3(u.hosts[0].Name)
+	u.start(sequencers...)
+	u.expectStarted(1, 10*time.Second)
+	u.start(u.hosts[1:]...)
+	u.expectStarted(1, time.Minute)
 	stop()
 	u.expectStarted(2+len(u.hosts), 10*time.Second)
 }
