@@ -18,6 +18,7 @@ We did not read the simulation's drivers, the workloads, the plots or the EVM's 
 **A hand-over under load always failed.** `TestAnHeirWinsUnderLoad` lay in the carriers' file, and went with it. So did its fix, which has nothing to do with carriers: [a leader that has named its heir makes no records for 150 ms](one-table-of-health.md).
 The rule that hands over for slowness was kept, and makes hand-overs common. On the merged code the heir lost in 40 seeds of 40. The fix and its test are back.
 One thing is new: a hold is followed by as long a time without one. Otherwise repeated hand-overs to an heir that never stands would stop the log (`TestHandOversThatAreLostDoNotStopTheLog`).
+Both tests hold the records back themselves, in place of the sequencer's loop. `TestABusyLeaderHandsOverInOneElection` runs the loop.
 
 **A dead gateway's readers waited twice as long.** `TestHostsAreAskedIfAWriterIsNeverSettled` allowed 100 ms on main. Its successor, `TestAWriterThatIsNeverSettledIsBorrowed`, allowed 212, and three newer tests had the same slack. With 100 ms all four failed.
 The cause was the unit: the leader took a node for alive until a whole block had passed without it, which is 100 to 200 ms.
