@@ -168,6 +168,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Its merge](the-merge.md): what was decided and found.
 - [The merge's tests, read a second time](the-merges-tests.md): three that were weaker, and the old reproducers.
 - [Trying to break the merged tree](breaking-the-merge.md): upgrades, recoveries and resends on real processes.
+- [Trying to break the fixes that followed it](breaking-the-later-fixes.md): imports, long reverts, streams and the one stop.
 - [Searching for older nodes](searching-for-older-nodes.md) on a large network.
 - [The layout of the tree](layout.md)
 - [The manual](the-manual.md): what was cut, and what a trial of the new pages found.
