@@ -124,6 +124,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The rebuilt main path on separate machines](first-run-of-the-new-path.md)
 - [Separate machines, with the lane's short path](runs-with-the-short-path.md): two collapses, and what limits `peak`.
 - [The last runs on separate machines](final-runs.md): the rates that hold, faults, a large state, and what stolen time is.
+- [The results of the faster design](results-of-the-faster-design.md), before its merge.
 - [Where the time goes](where-the-time-goes.md) at full size, beside the limits.
 - [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)

@@ -69,7 +69,7 @@ What does the final code hold, row by row, and does it keep its promises at that
 ## The last runs, of `fcfb1ef5`
 **We gave up the first set of machines.** It had 304 older cores. Its median machine lost 8 to 12% of its time, and the lane's up to 45%. `peak` had a p99 of 1,204 ms at 25,000 tx/s, and carried 25,600 to 28,100 of 35,000 to 55,000. Every receipt was right.
 
-[The results](../docs/results.md#400-groups) are of the second set. Here are all its rates, with the share of time that the median machine and the worst lost. `hot-pool` had the project's own pool, in all the runs on this page.
+[The results](results-of-the-faster-design.md#400-groups) are of the second set. Here are all its rates, with the share of time that the median machine and the worst lost. `hot-pool` had the project's own pool, in all the runs on this page.
 
 | Offered, in thousands | p99, ms | Stolen, % |
 |---|---|---|

@@ -23,6 +23,7 @@ Three alternating runs of `scripts/versus.sh saturated` on 32 cores, with the me
 
 The machine's neighbours grew quieter from run to run, so the first pair's cores waited 113 and 27 s, and the last pair's 6 and 2.
 The last run is within 8% of what the faster design alone had carried on another day: 43,196, 33,042 and 33,379. We had feared the relay's sums, the second encoding of shared outcomes, and `checkInputs`, and did not need to look.
+The same was repeated at `921b29c1`, after the fixes that followed the merge, on a much noisier machine: [the results](../docs/results.md#one-machine). The medians' ratios were 1.70, 1.77 and 1.70, but three of the six later pairs of `hot-pool` and `market` fell under 1.6: 1.52, 1.56 and 1.47.
 [On 400 groups](where-the-time-goes.md) it ends near 35,000 tx/s.
 
 ## Decisions on formats
