@@ -10,6 +10,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `a2be87ec` | Nothing, but for two minutes of tests at idle priority | 36 | 66 | 267 | 483 | 1,198 | 1,244 | Failed: 449 passed, 1 failed | [The race detector crashed](fake-clock.md#the-race-detector-crashed-on-the-fake-clock) in one test. Mended |
 | `41bf0ac5` | Nothing | 26 | 48 | 220 | 366 | 1,128 | 1,161 | Passed: 450 passed, 13 skipped | |
 | `8b1641e8` | Other builds and tests on the same cores, at a load average of 55 to 220 | 46 | 87 | 387 | 595 | 1,646 | 1,706 | Failed: 474 passed, 2 failed, 12 skipped | See below |
+| `bf0ead9c` | Other builds and networks on the same cores, at a load average of 80 to 230 | 85 | 320 | 771 | 934 | 2,584 | 2,694 | Failed: 477 passed, 3 failed, 12 skipped | See below |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -34,3 +35,14 @@ Its times were those of a crowded machine: the tests that had a recorded cost to
 
 The new slow tests' costs come from this run, so they are too high, as are those of nine tests whose old costs were far too low.
 The scheduler, run on the recorded costs with a race detector's stage of 366 s, gives 1,125 s for the slow tests of `41bf0ac5`, which took 1,128. For the merge it gives 1,302 s.
+
+**`bf0ead9c`** has the fixes and the splits of packages that followed the merge. Three slow tests failed, while other networks ran on their cores.
+We ran each on cores of its own. We also ran two of them on four cores beside eight busy loops, for at most 330 s, once with this code and once with `48af630c`'s.
+
+| Test | What the record shows | On its own cores | Beside busy loops |
+|---|---|---|---|
+| `TestTheDemoInABrowser` | It waits for "healthy". The console said, rightly, that three nodes waited 92 to 100 ms at a time for CPU time | Passed in 9 s | Not run |
+| `TestWrongPredictionsAreHarmless` | The judge found the machine too busy for 326 s. Open-loop sends piled up, 71,318 were never answered, and subscriptions were behind when they were closed. The 60,304 receipts that were compared were right | Passed in 57 and 40 s | `48af630c` broke the same five promises, and one more. This code's load took 135 s to stop against 71, and the test timed out |
+| `TestOldNoncesDoNotStopTheSequencers` | Its set-up sends 30,000 nonces of one sender, and repeats each refused one every 200 ms. It fell behind, and never caught up. 17,664 goroutines of the test's own client waited for one lock | Passed in 102 s, as before | Both timed out, but **`48af630c` got through the set-up, and this code still had 19,000 sends open** |
+
+So starved cores explain all three, and the last two are bugs 72 and 302. But they also suggest that the merged design recovers worse than the third release when one sender's resends meet too few cores. That rests on one run of each, and its cause is not traced.
