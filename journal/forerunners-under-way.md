@@ -16,10 +16,20 @@ git commit -m 'Add forerunners, and have two machines agree on every outcome' &&
 Before it lands:
 
 1. A full run of CI, and 10,000 simulated seeds.
-2. Three alternating runs against the commit before it, on a quiet machine. On one full machine the second run alone cost 2 to 17% of the saturated rate, and nothing has yet shown the gain that is to pay for it.
+2. A gain that pays for the second run. One full machine shows none: see the table below.
 3. A second reader for the changed tests of steady calls, lanes, freezes and the brake, which are listed below. Those of the two runs have had one, whose list "Not as strict" is mostly still open.
 4. Somebody who wrote none of it tries to break it on real processes.
 5. A run on 400 groups, also with the forerunners down.
+
+Three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores with one lane, and every receipt right:
+
+| | Without the patch | With it |
+|---|---|---|
+| `hot-pool`, saturated, tx/s | 27,517; 38,529; 39,216 | 34,129; 34,105; 32,360 |
+| `market` | 26,124; 28,049; 27,921 | 27,049; 25,613; 25,273 |
+| `peak` | 29,472; 26,849; 29,339 | 28,399; 29,630; 27,576 |
+| `hot-pool` at 2,000 tx/s: p50, ms | 12.9; 12.9; 12.9 | 15.9; 15.8; 16.1 |
+| The same: p99 | 25; 25; 26 | 32; 31; 32 |
 
 | Aim | Where it stands |
 |---|---|

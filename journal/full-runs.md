@@ -11,6 +11,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `41bf0ac5` | Nothing | 26 | 48 | 220 | 366 | 1,128 | 1,161 | Passed: 450 passed, 13 skipped | |
 | `8b1641e8` | Other builds and tests on the same cores, at a load average of 55 to 220 | 46 | 87 | 387 | 595 | 1,646 | 1,706 | Failed: 474 passed, 2 failed, 12 skipped | See below |
 | `bf0ead9c` | Other builds and networks on the same cores, at a load average of 80 to 230 | 85 | 320 | 771 | 934 | 2,584 | 2,694 | Failed: 477 passed, 3 failed, 12 skipped | See below |
+| `b4957663` | Nothing | 92 | 103 | 311 | 452 | 1,259 | 1,351 | Failed: 479 passed, 1 failed, 12 skipped | A fault of the test: see below |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -46,3 +47,6 @@ We ran each on cores of its own. We also ran two of them on four cores beside ei
 | `TestOldNoncesDoNotStopTheSequencers` | Its set-up sends 30,000 nonces of one sender, and repeats each refused one every 200 ms. It fell behind, and never caught up. 17,664 goroutines of the test's own client waited for one lock | Passed in 102 s, as before | Both timed out, but **`48af630c` got through the set-up, and this code still had 19,000 sends open** |
 
 So starved cores explain all three, and the last two are bugs 72 and 302. But they also suggest that the merged design recovers worse than the third release when one sender's resends meet too few cores. That rests on one run of each, and its cause is not traced.
+
+**`b4957663`.** In `TestRandomFaultsBesideTheAbuser`, one `eth_call` reverted with no fault in force, which the judge counts against L5. The answer was right: the call asked for position 119, and one of the contracts that it reads was deployed at 120.
+The traders read at one of the last 30 transactions' positions, which in their first moments are still those of the set-up. Any run with traders could fail so. Their calls now ask for no position before the set-up's end. The judge, the limits and the random draws are unchanged.

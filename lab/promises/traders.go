@@ -82,6 +82,12 @@ func (l *load) setUpTraders(config workload.Config) (start func(), err error) {
 	if !l.fund(map[common.Address]*big.Int{plan.Treasury.Address: plan.Funding}) || slices.ContainsFunc(plan.Setup, func(txs []workload.Tx) bool { return !l.runAll(c, txs) }) {
 		return nil, errors.New("a transaction of the workload's set-up was refused")
 	}
+	var deployed uint64 // before this position a call of the workload's contracts may rightly revert
+	l.mu.Lock()
+	for _, tx := range l.ran {
+		deployed = max(deployed, tx.position)
+	}
+	l.mu.Unlock()
 	trade := func(d *workload.Drawn) {
 		r, tx := l.random(), signDrawn(&d.Tx)
 		switch n := r.IntN(20); {
@@ -91,9 +97,9 @@ func (l *load) setUpTraders(config workload.Config) (start func(), err error) {
 			l.persist(c, r, tx, l.gateways, 0)
 		case n < 5 && isLeftToRun(c.call(pick(r, l.gateways), tx.needs, "eth_sendRawTransactionSync", tx.raw, 1+r.IntN(20))): // the network must finish it alone
 		case l.persist(c, r, tx, l.one(r), 0) && n < 8 && d.To != nil:
-			at, look := atPosition(l.recent(r).position), plan.Read(r.IntN(64))
-			c.call(pick(r, l.gateways), Needs{Accounts: []common.Address{*d.To}}, "eth_getStorageAt", d.To, common.Hash(words(r.IntN(4))), at)
-			c.call(pick(r, l.gateways), Needs{Any: true}, "eth_call", object{"to": look.To, "data": hexutil.Bytes(look.Data)}, pick(r, []any{at, "latest"}))
+			position, look := l.recent(r).position, plan.Read(r.IntN(64))
+			c.call(pick(r, l.gateways), Needs{Accounts: []common.Address{*d.To}}, "eth_getStorageAt", d.To, common.Hash(words(r.IntN(4))), atPosition(position))
+			c.call(pick(r, l.gateways), Needs{Any: true}, "eth_call", object{"to": look.To, "data": hexutil.Bytes(look.Data)}, pick(r, []any{atPosition(max(position, deployed)), "latest"}))
 		}
 	}
 	return func() {
