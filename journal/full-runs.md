@@ -12,6 +12,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `8b1641e8` | Other builds and tests on the same cores, at a load average of 55 to 220 | 46 | 87 | 387 | 595 | 1,646 | 1,706 | Failed: 474 passed, 2 failed, 12 skipped | See below |
 | `bf0ead9c` | Other builds and networks on the same cores, at a load average of 80 to 230 | 85 | 320 | 771 | 934 | 2,584 | 2,694 | Failed: 477 passed, 3 failed, 12 skipped | See below |
 | `b4957663` | Nothing | 92 | 103 | 311 | 452 | 1,259 | 1,351 | Failed: 479 passed, 1 failed, 12 skipped | A fault of the test: see below |
+| `b2e2861b` | Nothing | 59 | 106 | 368 | 465 | 1,278 | 1,337 | Failed: 479 passed, 1 failed, 12 skipped | **Not traced:** see below |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -50,3 +51,5 @@ So starved cores explain all three, and the last two are bugs 72 and 302. But th
 
 **`b4957663`.** In `TestRandomFaultsBesideTheAbuser`, one `eth_call` reverted with no fault in force, which the judge counts against L5. The answer was right: the call asked for position 119, and one of the contracts that it reads was deployed at 120.
 The traders read at one of the last 30 transactions' positions, which in their first moments are still those of the set-up. Any run with traders could fail so. Their calls now ask for no position before the set-up's end. The judge, the limits and the random draws are unchanged.
+
+**`b2e2861b`.** In `TestHandshakesDoNotHoldUpOtherClients`, a bystander's transaction waited 4.7 s beside 12,000 connections that began TLS handshakes. The test had passed in the three runs before, the last of which had the same product code. The cause is not traced, and the test is unchanged.
