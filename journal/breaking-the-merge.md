@@ -66,7 +66,25 @@ A run with 1.5 s was meant to tell these apart. It lost 62 of 656 on starved cor
 |---|---|---|
 | `no-backup`, seed 2, beside two other networks | S4, L5 | The last 1,800 or so reads took over 45 s together, and none over 3.9 s. It passed alone |
 | `no-backup`, seed 3, and the third run of resends, side by side | S5, L5, L6; L5 | The judge itself lacked cores for over 79 s in each. Seed 3 passed alone |
-| `random`, seed 9104, with `-rounds 4 -workload hot-pool -rate 300` | P5, in 2 of 16,381 checks | Two copies waited 5.05 and 5.12 s, where 5 are allowed, while the backlog of a 28 s outage drained at up to 3,200 answers a second. Not traced further |
+| `random`, seed 9104, with `-rounds 4 -workload hot-pool -rate 300` | P5, in 2 of 16,381 checks | Two copies waited 5.05 and 5.12 s, where 5 are allowed, while the backlog of a 28 s outage drained at up to 3,200 answers a second. See below |
+
+### The two copies
+**They waited their turn in the backlog, on cores that were full.** The record shows no stall, and nothing was changed. Times are seconds into the run.
+
+- Neither touched the group that was down. Each had come during the outage, behind a nonce that did. So the judge counts from that nonce's receipt, at 79.1, until the next fault began, at 84.2.
+- Such nonces are one flow, served in their order of arrival, so that they do not crowd out new transactions. Of 220 at that gateway whose turn came at about 79.2, those that waited 2, 3, 4 and 5 s had come at a median of 55, 66, 68 and 74. So there was an order, and 95 passed within a second.
+- The originals got their receipts 4.5 and 4.9 s after their turn, within the bound. The copies were at the other gateway, and got theirs 1.3 and 2.1 s later, after the next fault had begun. Only that took them over the bound.
+- The log took 7,000 entries in those five seconds, and never stood still.
+
+Calls that need no host and join no backlog were 17 to 37 times slower meanwhile, so the cores were the limit:
+
+| Median, ms | During the outage, 60 to 78 | During the drain, 79 to 84.2 |
+|---|---|---|
+| `weft_position` | 6.4 | 174 |
+| `eth_getTransactionReceipt` | 12.7 | 466 |
+| `eth_getLogs` | 43 | 718 |
+
+The judge excuses only times in which it was itself kept from running, and counted 0.5 s of those. The record has no figures of CPU, so the table is the only evidence. It also can't show why the copies trailed their originals.
 
 ## Not tried
 
