@@ -72,7 +72,7 @@ A run with 1.5 s was meant to tell these apart. It lost 62 of 656 on starved cor
 **They waited their turn in the backlog, on cores that were full.** The record shows no stall, and nothing was changed. Times are seconds into the run.
 
 - Neither touched the group that was down. Each had come during the outage, behind a nonce that did. So the judge counts from that nonce's receipt, at 79.1, until the next fault began, at 84.2.
-- Such nonces are one flow, served in their order of arrival, so that they do not crowd out new transactions. Of 220 at that gateway whose turn came at about 79.2, those that waited 2, 3, 4 and 5 s had come at a median of 55, 66, 68 and 74. So there was an order, and 95 passed within a second.
+- Such nonces are one flow, served in their order of arrival, so that they do not crowd out new transactions. Of 220 at that gateway whose turn came at about 79.2, those that waited 2, 3, 4 and 5 s had come at a median of 55, 59, 63 and 67. These two had come at 60 and 65.
 - The originals got their receipts 4.5 and 4.9 s after their turn, within the bound. The copies were at the other gateway, and got theirs 1.3 and 2.1 s later, after the next fault had begun. Only that took them over the bound.
 - The log took 7,000 entries in those five seconds, and never stood still.
 
