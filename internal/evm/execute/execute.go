@@ -83,7 +83,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		x.machine.Recycle(r)
 	}
 
-	o.Changes = changesOf(t, after, o.Verdict == entry.Void)
+	o.Changes = t.Changes(after, o.Verdict == entry.Void)
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if (c.Write || e.IsStep()) && c.Kind == entry.Code && entry.IsCodeHash(after[i]) {
@@ -97,25 +97,6 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
-}
-
-// changesOf returns an outcome's Changes, given each claim's last value.
-func changesOf(t *entry.Work, after []common.Hash, isVoid bool) []entry.Change {
-	claims, count := t.Entry.Claims, 0
-	for i := range claims {
-		if claims[i].Write || isVoid {
-			count++
-		}
-	}
-	changes := make([]entry.Change, count)
-	for i := len(claims) - 1; count > 0; i-- {
-		if c := &claims[i]; c.Write || isVoid {
-			count--
-			to := &changes[count]
-			to.Key, to.Group, to.Before, to.After = c.Key, c.Group, t.Inputs[i], after[i]
-		}
-	}
-	return changes
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.

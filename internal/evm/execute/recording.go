@@ -39,7 +39,7 @@ func (x *Executor) Record(t *entry.Work, msg *evm.Message, library Library, vari
 	if !ok {
 		return nil
 	}
-	rec := &Recording{recording: recording, verdict: entry.Committed, changes: changesOf(t, after, false), places: make([]place, len(r.Accesses))}
+	rec := &Recording{recording: recording, verdict: entry.Committed, changes: t.Changes(after, false), places: make([]place, len(r.Accesses))}
 	if r.Err != nil {
 		rec.verdict = entry.Reverted
 	}

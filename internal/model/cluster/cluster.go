@@ -27,9 +27,11 @@ const (
 	Gateway   Role = "gateway"
 	Lane      Role = "lane" // each gateway also has one, which stands by
 	History   Role = "history"
-	Operator  Role = "operator" // a person's tools, not a node
-	Agent     Role = "agent"    // "weft up", which runs a machine's nodes
-	Guest     Role = "guest"    // a machine that has a token, and has yet to join
+	// A Forerunner runs every entry as soon as it is saved, and stores nothing.
+	Forerunner Role = "forerunner"
+	Operator   Role = "operator" // a person's tools, not a node
+	Agent      Role = "agent"    // "weft up", which runs a machine's nodes
+	Guest      Role = "guest"    // a machine that has a token, and has yet to join
 )
 
 // NodeRoles are the roles that a node can have.

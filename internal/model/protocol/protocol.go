@@ -18,7 +18,7 @@ import (
 // None is an empty request or reply.
 type None struct{}
 
-// Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110-129 any node, 130-139 history nodes.
+// Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110-129 any node, 130-139 history nodes, 150-159 forerunners.
 const (
 	sequencer = cluster.Sequencer
 	relay     = cluster.Relay

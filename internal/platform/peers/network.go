@@ -91,6 +91,8 @@ type directory struct {
 	relays    []*Member
 	reordered map[*Member][]*Member // relays, with another sequencer last
 	history   []*Member
+
+	forerunners []*Member
 }
 
 // New returns the view of the node or operator named self. It connects to nobody yet.
@@ -177,6 +179,7 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		d.reordered[d.relays[i]] = slices.Concat(d.relays[:i], d.relays[i+1:], d.relays[i:i+1])
 	}
 	d.history = prefer(d.roles[cluster.History], spread, zone)
+	d.forerunners = prefer(d.roles[cluster.Forerunner], spread, zone)
 	n.previous.Store(old)
 	n.directory.Store(d)
 	for name, m := range old.byName {
@@ -255,6 +258,9 @@ func (n *Network) WasRemovedSince(g entry.Group, p entry.Position) bool {
 // Relays returns the relays and then the sequencers, each of which is one too.
 // The last known leader comes last, so that its work does not grow with the network.
 func (n *Network) Relays() []*Member { return n.directory.Load().relaysEndingIn(n.lastLeader.Load()) }
+
+// Forerunners returns the nodes that answer protocol.Runs, those of this node's zone first. There may be none. None is a gateway or a lane.
+func (n *Network) Forerunners() []*Member { return n.directory.Load().forerunners }
 
 // RelaysByRole divides Relays in two.
 func (n *Network) RelaysByRole() (standalone, sequencers []*Member) {
