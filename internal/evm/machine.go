@@ -111,6 +111,8 @@ type Machine struct {
 	// Interprets keeps Run from using compiled traces.
 	Interprets bool
 
+	isIndependent bool
+
 	chainID   uint64
 	evm       *vm.EVM
 	world     world
@@ -133,9 +135,16 @@ func NewMachine(chainID uint64) *Machine {
 	return m
 }
 
+// NewIndependentMachine returns a Machine that computes each precompile anew, and so takes nothing from any other run. See Remember.
+func NewIndependentMachine(chainID uint64) *Machine {
+	m := &Machine{chainID: chainID, traces: Traces, isIndependent: true}
+	m.renew()
+	return m
+}
+
 // renew drops all that earlier runs have left.
 func (m *Machine) renew() {
-	*m = Machine{Interprets: m.Interprets, chainID: m.chainID, traces: m.traces}
+	*m = Machine{Interprets: m.Interprets, isIndependent: m.isIndependent, chainID: m.chainID, traces: m.traces}
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
@@ -149,7 +158,9 @@ func (m *Machine) renew() {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(m.chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
-	m.world.precompiles = rememberedPrecompiles(&m.world.verified)
+	if m.world.precompiles = precompiles; !m.isIndependent {
+		m.world.precompiles = rememberedPrecompiles(&m.world.verified)
+	}
 	m.evm.SetPrecompiles(m.world.precompiles)
 	m.UseTraces(m.traces)
 }

@@ -95,7 +95,7 @@ func (p remembered) Run(input []byte) ([]byte, error) {
 }
 
 // Remember takes what Machine.Verified has returned in another process, so that no run here repeats those checks.
-// A process whose runs are the second computation of an entry, as a host's are, must not call it.
+// In a process that calls it, the second run of an entry must be on a NewIndependentMachine.
 func Remember(verified []byte) error {
 	r := packing.Read(verified)
 	for r.Left() > 0 {

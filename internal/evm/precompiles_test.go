@@ -151,3 +151,16 @@ func TestWhatAnotherProcessHasVerifiedIsNotComputedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndependentMachineTakesNoRememberedOutput(t *testing.T) {
+	ecrecover := common.Address{19: 1}
+	msg := &Message{From: sender, To: &ecrecover, Call: true, Gas: 100_000, Data: []byte("no signature")}
+	recentOutputs.Add(precompileCall{ecrecover, sha256.Sum256(msg.Data)}, []byte("wrong"))
+	defer recentOutputs.Purge()
+	if got := NewMachine(1).Run(Env{}, msg, newMemory()).Output; string(got) != "wrong" {
+		t.Fatalf("the wrong output is not planted: %q", got)
+	}
+	if got := NewIndependentMachine(1).Run(Env{}, msg, newMemory()).Output; len(got) > 0 {
+		t.Errorf("got %q", got)
+	}
+}

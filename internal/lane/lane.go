@@ -116,6 +116,7 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))
 	})
+	remote.ServeReruns(env, c.Codes)
 	env.MeasureSpeed(ctx, func() entry.Position { return entry.Position(l.position.Load()) }, func() detector.Sample {
 		return detector.Sample{HasWork: l.finishing.HasWork() || slices.ContainsFunc(l.loops, (*predictor).hasWork)}
 	})

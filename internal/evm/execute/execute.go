@@ -24,6 +24,8 @@ type Library func(common.Hash) ([]byte, bool)
 type Executor struct {
 	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
 	Crash *evm.Result
+	// Summer gives the checksum of a run.
+	entry.Summer
 
 	machine *evm.Machine
 	state   state
@@ -32,6 +34,11 @@ type Executor struct {
 
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
+
+// NewIndependent returns an executor for second runs. See evm.NewIndependentMachine.
+func NewIndependent(chainID uint64) *Executor {
+	return &Executor{machine: evm.NewIndependentMachine(chainID)}
+}
 
 // UseTraces is evm.Machine.UseTraces.
 func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }

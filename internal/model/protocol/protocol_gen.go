@@ -15662,6 +15662,153 @@ func (z *ReportRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RerunReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
+	for za0002 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0002])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Forerun, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Missing")
+		return
+	}
+	if cap(z.Missing) >= int(zb0003) {
+		z.Missing = (z.Missing)[:zb0003]
+	} else {
+		z.Missing = make([]common.Hash, zb0003)
+	}
+	for za0002 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0002])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RerunRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wanted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o = msgp.AppendBytes(o, z.Code[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Wanted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	if cap(z.Code) >= int(zb0002) {
+		z.Code = (z.Code)[:zb0002]
+	} else {
+		z.Code = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Code {
+		z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Code", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunRequest) Msgsize() (s int) {
+	s = 1 + z.Wanted.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += msgp.BytesPrefixSize + len(z.Code[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Resend) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

@@ -10,17 +10,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 )
+
+const rerunCodeBytes = 64 << 20
 
 var byName = map[cluster.Role]node.Role{
 	cluster.Gateway:   gateway.Run,
@@ -70,6 +74,9 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	defer release()
+	if role := env.Self.Role; role != cluster.Gateway && role != cluster.Lane { // those use the code that they have anyway
+		remote.ServeReruns(env, codecache.New(rerunCodeBytes))
+	}
 	if env.Self.Role == cluster.Sequencer {
 		go watchOnlyGroup(ctx, env)
 	}

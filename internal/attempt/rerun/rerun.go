@@ -1,0 +1,72 @@
+// Package rerun makes the second run of an entry for another node, which sends all the inputs. Every node serves that: see protocol.Rerun.
+package rerun
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/limits"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+)
+
+// Answer makes the runs of a request, and also returns the gas that they took. It does not block.
+// The executor must be from execute.NewIndependent.
+func Answer(x *execute.Executor, codes cache.Codes, request *protocol.RerunRequest) (reply *protocol.RerunReply, gas uint64, err error) {
+	for _, code := range request.Code {
+		codes.Add(crypto.Keccak256Hash(code), code)
+	}
+	reply = &protocol.RerunReply{Runs: make([]protocol.Forerun, len(request.Wanted))}
+	missing, library := map[common.Hash]bool{}, execute.Library(codes.Get)
+	for i, bytes := 0, 0; i < len(request.Wanted) && bytes < limits.PageBytes; i++ {
+		wanted, run := &request.Wanted[i], &reply.Runs[i]
+		work, err := wanted.Inputs.Unpack(wanted.Entry)
+		if err != nil {
+			return nil, gas, err
+		}
+		var message *evm.Message
+		if tx, err := evm.Decode(work.Entry.Raw, work.Entry.Sender); err == nil { // an entry that holds none is void
+			message = &tx.Message
+		}
+		switch o := x.Run(work, message, library); {
+		case o != nil:
+			run.State, run.Sum, gas = protocol.RunDone, x.Sum(work, o), gas+o.GasUsed
+			if wanted.Detail == protocol.WithOutcome {
+				run.Outcome = o.AppendRun(nil)
+				bytes += len(run.Outcome)
+			}
+		case x.Crash != nil:
+			run.State = protocol.RunSkipped
+		default:
+			for claim, hash := range work.Inputs {
+				if work.Entry.Claims[claim].Kind != entry.Code || !entry.IsCodeHash(hash) || missing[hash] {
+					continue
+				}
+				if _, isAtHand := library(hash); !isAtHand {
+					missing[hash], reply.Missing = true, append(reply.Missing, hash)
+				}
+			}
+		}
+	}
+	return reply, gas, nil
+}
+
+// LightGas bounds the gas of a request that is not heavy.
+const LightGas = 2 * fair.GasBudget
+
+// IsHeavy reports whether the runs of a request may take more than LightGas.
+func IsHeavy(request *protocol.RerunRequest) bool {
+	var gas uint64
+	for _, wanted := range request.Wanted {
+		if e := wanted.Entry; e.GasClaim != 0 {
+			gas += e.GasClaim
+		} else if tx, err := evm.Skim(e.Raw); err == nil {
+			gas += tx.Gas
+		}
+	}
+	return gas > LightGas
+}

@@ -1,0 +1,49 @@
+package entry
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"weft.dev/weft/internal/model/packing"
+)
+
+//msgp:ignore Summer
+
+// A Summer makes the checksum by which two runs of an entry are compared. Its zero value is ready, and it is not safe for concurrent use.
+//
+// The checksum covers all of the entry that a run or a receipt depends on, every input, and the whole outcome. It leaves out the groups,
+// which a finisher does not know, and Doomed, which shows in the verdict. It guards against mistakes, not against lies. It is never 0.
+type Summer struct{ buffer []byte }
+
+// The highest workBits of a run's checksum cover only the entry and the inputs.
+const workBits = 16
+
+// HaveSameWork reports whether the runs with two checksums had the same entry and inputs. It is wrongly true once in 65,536 times.
+func HaveSameWork(a, b uint64) bool { return (a^b)>>(64-workBits) == 0 }
+
+// Sum returns the checksum of a run, given its whole outcome.
+func (s *Summer) Sum(w *Work, o *Outcome) uint64 {
+	s.buffer = o.AppendDigested(s.buffer[:0])
+	return s.sum(w, o, xxhash.Sum64(s.buffer))
+}
+
+// SumByDigest is Sum for a part of an outcome that has its Digest, Inputs and Outputs. It holds only since compat.DigestWithoutGroups.
+func (s *Summer) SumByDigest(w *Work, part *Outcome) uint64 { return s.sum(w, part, part.Digest) }
+
+func (s *Summer) sum(w *Work, o *Outcome, digest uint64) uint64 {
+	e := w.Entry
+	b := packing.AppendNumbers(s.buffer[:0], uint64(e.Position), e.Block, e.Time, uint64(e.Index), uint64(e.Rules), e.FirstLog, uint64(e.Previous),
+		e.Nonce, e.GasClaim, uint64(e.LogClaim), uint64(packing.Flag(e.NoDeploy, 1)), uint64(len(e.Claims)))
+	b = append(append(b, e.Hash[:]...), e.Sender[:]...)
+	b = packing.AppendBytes(packing.AppendBytes(packing.AppendBytes(b, e.Ancestry), e.Delegations), e.Raw)
+	for i := range e.Claims {
+		c := &e.Claims[i]
+		b = append(append(append(b, c.Address[:]...), c.Slot[:]...), w.Inputs[i][:]...)
+		b = binary.LittleEndian.AppendUint64(append(b, byte(c.Kind), packing.Flag(c.Write, 1)), uint64(c.Writer))
+	}
+	work := xxhash.Sum64(b)
+	b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b[:0], work), digest)
+	s.buffer = packing.AppendBytes(packing.AppendBytes(b, o.Inputs), o.Outputs)
+	return work>>(64-workBits)<<(64-workBits) | xxhash.Sum64(s.buffer)>>workBits | 1
+}
