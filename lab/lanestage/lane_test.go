@@ -12,9 +12,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/lane/serial"
@@ -135,7 +137,7 @@ func start(ctx context.Context, l *load) *stage {
 		})
 	})
 	s.gateways = newGateways(s.log, c.Codes)
-	s.finishing = finishing{loop.New(), s.log, &sync.Pool{New: func() any { return execute.New(chainID) }}}
+	s.finishing = finishing{loop.New(), s.log, &sync.Pool{New: func() any { return execute.New(chainID) }}, c.Codes}
 	var lanes []*serial.Lane
 	for i := range lane.Loops() {
 		p := &predictor{hosts: hosts{loop.New(), s.log}, stage: s, sifting: loop.New()}
@@ -259,6 +261,7 @@ type finishing struct {
 	*loop.Loop
 	log       *log
 	executors *sync.Pool
+	codes     cache.Codes
 }
 
 func (f finishing) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
@@ -279,6 +282,26 @@ func (f finishing) Outputs(request *protocol.OutputsRequest, done func(*protocol
 		f.Post(func() { done(reply, nil) })
 	})
 }
+
+var roster = agreement.NewRoster("lane", []cluster.Node{{Name: "lane", Role: cluster.Lane}, {Name: "gateway", Role: cluster.Gateway}}, nil)
+
+func (finishing) Roster() *agreement.Roster { return roster }
+
+// Rerun takes cores that would be another machine's.
+func (f finishing) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	go pprof.Do(context.Background(), pprof.Labels("part", "second runs"), func(context.Context) {
+		x := f.executors.Get().(*execute.Executor)
+		defer f.executors.Put(x)
+		reply, _, err := rerun.Answer(x, f.codes, request)
+		time.AfterFunc(orderingTakes, func() { f.Post(func() { done(reply, err) }) })
+	})
+}
+
+func (finishing) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
+	panic("this benchmark has no forerunner")
+}
+
+func (finishing) Object(*protocol.Objection) { panic("two runs differ") }
 
 func (finishing) Outcome(*entry.Place, func(*entry.Outcome, error)) {
 	panic("an entry needs hosts, which this benchmark does not have")

@@ -140,7 +140,7 @@ func TestTheFrozenVersionImportsNothingLive(t *testing.T) {
 // cores are the folders of step functions, and of what those are built from.
 var cores = []string{
 	"sequencer/order", "sequencer/consensus", "sequencer/clock", "sequencer/healer", "host/schedule", "host/compare", "host/runner", "gateway/txpool", "lane/serial",
-	"attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "attempt/rerun", "platform/detector", "platform/fair", "platform/step", "evm", "model/version1",
+	"attempt/agreement", "attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "attempt/rerun", "platform/detector", "platform/fair", "platform/step", "evm", "model/version1",
 }
 
 func TestCoresHaveNoIOAndNoClock(t *testing.T) {

@@ -58,6 +58,7 @@ func (w *world) check() {
 		if o := w.history.outcomes[s.Position]; s.GasUsed != o.GasUsed || !o.Checksums().Match(&s) {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)
 		}
+		w.checkAgreed(&s)
 	}
 	for _, p := range w.log.certain {
 		if w.mispredictions == 0 && w.history.outcomes[p].Verdict == entry.Void {
@@ -81,6 +82,18 @@ func (w *world) check() {
 	}
 	if w.report.Depth > max(maxOutageDepth, w.log.longestChain) && w.scenario == outage {
 		failf("one group's outage led to recomputation %d deep, but no chain of unsettled entries was longer than %d", w.report.Depth, w.log.longestChain)
+	}
+}
+
+// checkAgreed demands that a finisher's settlement names two machines.
+func (w *world) checkAgreed(s *entry.Settlement) {
+	if s.IsBare() {
+		return
+	}
+	roster := w.nodes[0].Roster()
+	first, second := roster.Find(cmp.Or(s.Answerer, s.Source)), roster.Find(s.Second)
+	if second == nil || first.Machine == second.Machine {
+		failf("P1: position %d is settled on one machine's run: %+v", s.Position, s)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/model/notary"
 )
 
@@ -79,6 +80,8 @@ type node struct {
 	skew       time.Duration // of the wall clock
 	leader     int           // the index of the sequencer that it asks first
 	health     health
+	roster     *agreement.Roster
+	rerunCodes rerunCodes
 
 	// connects is set if its messages are never repeated without its knowledge, and in most seeds keep their order.
 	connects    bool
@@ -106,7 +109,7 @@ func (n *node) crash() {
 	wasUp := n.up
 	n.up, n.paused, n.held, n.book = false, false, nil, nil
 	n.life++
-	n.health = health{}
+	n.health, n.rerunCodes = health{}, nil
 	for p := range n.processes {
 		p.kill()
 	}

@@ -38,7 +38,7 @@ func (w *world) planFaults() {
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.slowWitnesses, w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 			w.pauseGateway, w.crashLane, w.pauseLane, w.severLane, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
-			w.wrongFinisher, w.wrongRunner, w.changeRunners, w.changeRunners,
+			w.wrongFinisher, w.wrongRunner, w.changeRunners, w.changeRunners, w.miscompute, w.miscompute,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})
 		for at := w.between(0, gap); at < busyTime && len(kinds) > 0; at += w.between(0, 2*gap) {
@@ -55,7 +55,7 @@ func (w *world) planFaults() {
 
 // heal ends every fault. Clocks stay as wrong as they are.
 func (w *world) heal() {
-	w.weather = weather{}
+	w.weather, w.wrong.every = weather{}, 0
 	clear(w.severed)
 	w.stopped = nil
 	for _, h := range slices.Concat(w.groups...) {

@@ -163,6 +163,8 @@ func (w *world) addFinisherMarks(c finish.Counts) {
 	marks["finisher replays a run"] += int(c.Replays)
 	marks["finisher asks the hosts"] += int(c.FromHosts)
 	marks["finisher runs a borrowed entry"] += int(c.BorrowedRuns)
+	marks["finisher hedges a second run"] += int(c.Agreement.Hedges)
+	marks["finisher runs again what has built on a wrong outcome"] += int(c.Redone)
 	marks["finisher times out"] += int(c.TimeOuts)
 }
 

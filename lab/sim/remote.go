@@ -67,7 +67,7 @@ func (o remote) Execute(w *finish.Worker) {
 		o.spawn(func() {
 			for w.Next(func() { o.loop.post(func() {}) }) {
 				began, gas := o.w.now, uint64(0)
-				if o.w.withExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
+				if o.withOwnExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
 					o.spend(o.w.timeOf(gas))
 				}
 				w.Charge(o.w.now - began)
@@ -295,8 +295,10 @@ func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressRe
 func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
 	place := *at
 	fallible(o, func() (*entry.Outcome, error) {
-		answer := protocol.ReceiptPart.Of(o.outcome(&place))
-		answer.Answerer = entry.NodeIDOf("a host")
+		whole := o.outcome(&place)
+		answer := protocol.ReceiptPart.Of(whole)
+		answer.Answerer = whole.Answerer
+		o.w.spoilAnswer(answer)
 		return answer, nil
 	}, done)
 }

@@ -28,7 +28,15 @@ func (h *host) progress() entry.Position {
 }
 
 func askOutcome(from *node, g entry.Group, request *protocol.AwaitRequest) (*entry.Outcome, bool) {
-	return askGroup(from, g, func(h *host, reply func(*entry.Outcome, status)) { h.await(request, reply) })
+	return askGroup(from, g, func(h *host, reply func(*entry.Outcome, status)) {
+		h.await(request, func(o *entry.Outcome, s status) {
+			if o != nil {
+				o = new(*o)
+				o.Answerer = entry.NodeIDOf(h.name)
+			}
+			reply(o, s)
+		})
+	})
 }
 
 // await gives an outcome that is whole while it is in memory, and then only the group's part.

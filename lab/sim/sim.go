@@ -86,6 +86,7 @@ type world struct {
 	script       func()  // if set, it plans the traffic and the faults in place of the seed
 	file         *cluster.File
 	weather      weather
+	wrong        miscomputing
 	severed      map[[2]*node]int // links that lose all that the first sends to the second
 	stopped      *entry.Group     // by an outage
 	inOrder      bool             // a gateway's messages keep their order, unless they are late

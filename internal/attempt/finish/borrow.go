@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -45,27 +46,35 @@ type loan struct {
 	position entry.Position
 	result   *result
 	endedAt  time.Duration
-	hasEnded bool // the loop knows that the result is final, and has told the readers and the takers
+	hasEnded bool // the result is agreed, and the loop has told the readers and the takers
 
 	isSettled bool       // the relay had its settlement
+	mustRun   bool       // a taker needs the whole outcome
 	readers   []*result  // that stand for it in the inputs of this finisher's own attempts
 	takers    []*Attempt // see TakeOver
 }
 
 // TakeOver is Follow for an attempt that may be unsettled, and whose finisher may have dropped it.
 func (f *Finisher) TakeOver(tx *evm.Tx, place *entry.Place, owner any) {
-	a := followed(tx, place, owner)
-	if l := f.borrow(place.Position); l.hasEnded {
+	f.takeOver(followed(tx, place, owner), false)
+}
+
+func (f *Finisher) takeOver(a *Attempt, mustRun bool) {
+	p := a.admission.Place.Position
+	if l := f.loans[p]; mustRun && l != nil && l.hasEnded {
+		delete(f.loans, p)
+	}
+	if l := f.borrow(p); l.hasEnded {
 		f.tellTaker(a, l, nil)
 	} else {
-		l.takers = append(l.takers, a)
+		l.takers, l.mustRun = append(l.takers, a), l.mustRun || mustRun
 	}
 }
 
 // borrowFor makes a result final with the effects of the entry at a position, unless something else does so first.
 func (f *Finisher) borrowFor(r *result, p entry.Position) {
 	if l := f.borrow(p); l.hasEnded {
-		f.graph.learn(r, l.result.effects)
+		f.tellReader(r, l)
 	} else {
 		l.readers = append(l.readers, r)
 	}
@@ -74,7 +83,7 @@ func (f *Finisher) borrowFor(r *result, p entry.Position) {
 func (f *Finisher) borrow(p entry.Position) *loan {
 	l := f.loans[p]
 	if l == nil {
-		l = &loan{position: p, result: &result{isBorrowed: true}}
+		l = &loan{position: p, result: new(result)}
 		f.loans[p], f.wanted[p] = l, l
 		f.Counts.Borrowed++
 	}
@@ -83,7 +92,9 @@ func (f *Finisher) borrow(p entry.Position) *loan {
 
 func (f *Finisher) flushLoans() {
 	for f.ended.Len() > 0 && f.clock.Now()-f.ended.Peek().endedAt > loanLife {
-		delete(f.loans, f.ended.Pop().position)
+		if l := f.ended.Pop(); f.loans[l.position] == l {
+			delete(f.loans, l.position)
+		}
 	}
 	if f.isAsking || len(f.wanted) == 0 {
 		return
@@ -98,10 +109,13 @@ func (f *Finisher) flushLoans() {
 			f.takePage(reply)
 		case len(asked) > 1:
 			f.askLimit = len(asked) / 2
+		case rpc.CodeOf(err) != rpc.Pruned:
+			f.isAsking = true
+			f.clock.After(f.log.Overdue(), func() { f.isAsking = false })
 		default:
 			l := f.wanted[asked[0]]
 			delete(f.wanted, l.position)
-			f.learnLoan(l, effects{}, nil)
+			f.learnLoan(l, effects{})
 		}
 	})
 }
@@ -119,10 +133,11 @@ func (f *Finisher) takePage(page *protocol.EntriesReply) {
 			continue
 		}
 		delete(f.wanted, e.Position)
-		if l.isSettled = note != nil; l.isSettled && areAllWrites(note.Outputs, e.Claims) {
-			f.learnLoan(l, effectsOf(note.Verdict, note.Outputs, e.Claims), nil)
+		if l.isSettled = note != nil; l.isSettled && !l.mustRun && areAllWrites(note.Outputs, e.Claims) {
+			f.learnLoan(l, effectsOf(note.Verdict, note.Outputs, e.Claims))
 		} else {
 			a := f.link(l, e, note)
+			f.openCase(a, protocol.SumOnly)
 			f.fetchAll(f.lackingCode(a), func() { f.graph.add(a) })
 		}
 	}
@@ -149,17 +164,13 @@ func (f *Finisher) link(l *loan, e *entry.Entry, note *entry.Settlement) *Attemp
 	case note == nil:
 		a.inputs = append(a.inputs, input{from: f.resultAt(e.Previous), claim: previousAttempt})
 	default: // a void entry has the same outcome whatever made it so. So its own verdict can stand for that of the previous attempt
-		verdict := &result{effects: effects{verdict: note.Verdict}}
+		verdict := &result{isAgreed: true, effects: effects{verdict: note.Verdict}}
 		verdict.isFinal.Store(true)
 		a.inputs = append(a.inputs, input{from: verdict, claim: previousAttempt})
 	}
 	for i := range e.Claims {
-		switch c := &e.Claims[i]; {
-		case c.Writer == 0:
-		case c.Kind == entry.Code: // only a borrowed result keeps code
-			a.inputs = append(a.inputs, input{from: f.borrow(c.Writer).result, claim: int32(i)})
-		default:
-			a.inputs = append(a.inputs, input{from: f.resultAt(c.Writer), claim: int32(i)})
+		if writer := e.Claims[i].Writer; writer != 0 {
+			a.inputs = append(a.inputs, input{from: f.resultAt(writer), claim: int32(i)})
 		}
 	}
 	return a
@@ -210,45 +221,44 @@ func (f *Finisher) fetchCode(code protocol.CodeRef, then func()) {
 	})
 }
 
-// collectBorrowed takes a borrowed attempt that is done.
-func (f *Finisher) collectBorrowed(a *Attempt) {
-	switch l := a.loan; {
-	case a.outcome != nil:
+// findBorrowedOutcome takes a borrowed attempt that is done, and has no outcome.
+func (f *Finisher) findBorrowedOutcome(a *Attempt) {
+	if a.lacksInput() {
+		a.search.Void()
+		f.learnLoan(a.loan, effects{})
+	} else {
+		f.askHosts(a)
+	}
+}
+
+// endBorrowed takes a borrowed attempt whose outcome is agreed.
+func (f *Finisher) endBorrowed(a *Attempt) {
+	if a.runs > 0 {
 		f.Counts.BorrowedRuns++
-		f.settleBorrowed(a, a.outcome)
-		f.endLoan(l, a.outcome)
-	case a.ByHosts:
-		f.callHosts(a, func(o *entry.Outcome, err error) {
-			if err == nil && areAllWrites(o.Outputs, a.Claims) {
-				f.settleBorrowed(a, o)
-				f.learnLoan(l, effectsOf(o.Verdict, o.Outputs, a.Claims), o)
-			} else {
-				f.graph.runHere(a)
-			}
-		})
-	default:
-		f.learnLoan(l, effects{}, nil)
 	}
-}
-
-func (f *Finisher) settleBorrowed(a *Attempt, o *entry.Outcome) {
 	if !a.loan.isSettled {
-		f.settle(new(o.Settlement(a.entry.Sender, a.entry.Nonce)), o.Growth)
+		f.settle(&a.settlement, a.outcome.Growth)
+	}
+	f.endLoan(a.loan, a.outcome)
+}
+
+// learnLoan ends a loan that is not run.
+func (f *Finisher) learnLoan(l *loan, e effects) {
+	f.learnAgreed(l.result, e)
+	f.endLoan(l, nil)
+}
+
+func (f *Finisher) tellReader(r *result, l *loan) {
+	if !r.isFinal.Load() {
+		r.code = l.result.code
+		f.learnAgreed(r, l.result.effects)
 	}
 }
 
-// learnLoan ends a loan whose result no worker has made final.
-func (f *Finisher) learnLoan(l *loan, e effects, whole *entry.Outcome) {
-	f.graph.learn(l.result, e)
-	f.endLoan(l, whole)
-}
-
-// endLoan takes a loan whose result is final, with the whole outcome if that is at hand.
+// endLoan takes a loan whose result is agreed, with the whole outcome if that is at hand.
 func (f *Finisher) endLoan(l *loan, whole *entry.Outcome) {
 	for _, r := range l.readers {
-		if !r.isFinal.Load() {
-			f.graph.learn(r, l.result.effects)
-		}
+		f.tellReader(r, l)
 	}
 	for _, a := range l.takers {
 		f.tellTaker(a, l, whole)
@@ -263,12 +273,15 @@ func (f *Finisher) endLoan(l *loan, whole *entry.Outcome) {
 
 // tellTaker leaves a receipt that is not at hand to the hosts. They have the entry's settlement, and so need nobody else.
 func (f *Finisher) tellTaker(a *Attempt, l *loan, whole *entry.Outcome) {
-	if whole == nil && l.result.effects.verdict == entry.Void {
-		whole = &entry.Outcome{Position: l.position, Verdict: entry.Void}
+	switch verdict := l.result.effects.verdict; {
+	case whole != nil:
+		f.tell(a, whole, nil)
+	case verdict == entry.Void:
+		f.tell(a, &entry.Outcome{Position: l.position, Verdict: entry.Void}, nil)
+	case verdict == 0:
+		f.Counts.ToHosts.NoInput++
+		f.callHosts(a, func(o *entry.Outcome, err error) { f.takeStored(a, o, err) })
+	default:
+		f.follow(a)
 	}
-	if whole == nil {
-		f.askHosts(a)
-		return
-	}
-	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: &a.admission.Place, Outcome: whole})
 }

@@ -1,7 +1,6 @@
 package finish_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestAnOutputThatTheLeaderDoesNotKnowComesFromARelay(t *testing.T) {
 	n.feed = feed.Feed{}
 	a := reader.call(0, nil)
 	n.pass(roundTrips)
-	if reader.logs(a, 101); reader.Counts != (finish.Counts{Runs: 1, Looked: 1, Untold: 1, Borrowed: 1}) {
+	if reader.logs(a, 101); reader.ownCounts() != (finish.Counts{Runs: 1, Looked: 1, Untold: 1, Borrowed: 1}) {
 		t.Errorf("%+v", reader.Counts)
 	}
 }
@@ -69,7 +68,7 @@ func TestTheLeaderTellsAnInputThroughTheLogsOwnVoids(t *testing.T) {
 	}
 	a := reader.call(0, nil)
 	n.pass(roundTrips)
-	if reader.logs(a, 2); reader.Counts != (finish.Counts{Runs: 1, Looked: 1}) || reader.questions != 1 {
+	if reader.logs(a, 2); reader.ownCounts() != (finish.Counts{Runs: 1, Looked: 1}) || reader.questions != 1 {
 		t.Errorf("%+v, and %d questions", reader.Counts, reader.questions)
 	}
 }
@@ -131,7 +130,7 @@ func TestAHeavyEntryThatIsBorrowedIsLeftToItsHostsIfTheyHaveItsOutputs(t *testin
 
 func TestHostsAreAskedIfNoRelayHasAWriter(t *testing.T) {
 	n := start(t, 1, 2)
-	n.relaysErr = errors.New("pruned")
+	n.relaysErr = errPruned
 	n.nodes[0].placeAndPause(0)
 	reader := n.nodes[1]
 	chain := reader.callUnpredicted(2)

@@ -10,12 +10,16 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -78,6 +82,7 @@ func (s *stage) add(tx *workload.Tx, at entry.Position) {
 	if tx.Value != nil {
 		a.Tx.Value.SetFromBig(tx.Value)
 	}
+	a.Tx.Raw, _ = types.NewTx(&types.LegacyTx{To: tx.To, Nonce: tx.Nonce, Gas: tx.Gas, Data: tx.Data, Value: tx.Value}).MarshalBinary()
 	admission := protocol.Admission{Status: protocol.Placed, Place: entry.Place{Position: at, Block: 1, Time: 1, Rules: compat.Rules.Newest}}
 	r := s.machine.Run(evm.EnvOf(&admission.Place), &a.Tx.Message, state{s})
 	a.GasClaim, a.LogClaim = 2*r.PeakGas, uint32(len(r.Logs))
@@ -112,6 +117,20 @@ func (s *stage) Submit(request *protocol.SubmitRequest, done func(*protocol.Subm
 }
 
 func (s *stage) Execute(w *finish.Worker) { remote.Drive(w, &s.executors, s.loop) }
+
+var stageRoster = agreement.NewRoster("lane", []cluster.Node{{Name: "lane"}, {Name: "gateway", Role: cluster.Gateway}}, nil)
+
+func (s *stage) Roster() *agreement.Roster { return stageRoster }
+
+// Rerun takes cores that would be another machine's.
+func (s *stage) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	workers.Go(func() {
+		x := s.executors.Get().(*execute.Executor)
+		defer s.executors.Put(x)
+		reply, _, err := rerun.Answer(x, s.codes, request)
+		s.loop.Post(func() { done(reply, err) })
+	})
+}
 
 // finishAll keeps staleFor attempts open until all have ended, and returns their outcomes.
 func (s *stage) finishAll(t testing.TB, spareCores int) ([]*entry.Outcome, finish.Counts) {

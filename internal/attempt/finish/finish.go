@@ -1,15 +1,15 @@
 // Package finish takes attempts from their submission to their final outcome, and settles them in the log.
 //
-// This is the only place where an outcome is called final, so it is all that a receipt rests on. An outcome is final if
-// a host has computed it, or if the ordered entry has been run here and each of its inputs is one of these:
+// This is the only place where an outcome is called final, so it is all that a receipt rests on. An outcome is final once it is agreed:
+// runs of the ordered entry on two machines have had the same checksum (see package agreement), and each input was one of these:
 //
 //   - the claim's witness, if the sequencers have stamped no writer on it;
-//   - what the very entry that they have stamped left in the key, by its own final outcome here or by its settlement in the log.
+//   - what the very entry that they have stamped left in the key: by its agreed outcome here, by its settlement in the log, or by two forerunners.
 //
-// That entry may be another node's: see borrow.go. By induction along the log, a run here has the inputs that hosts will have.
-// They run every entry too, and compare.
+// That entry may be another node's: see borrow.go. By induction along the log, an agreed run has the inputs that hosts will have.
+// Nothing is reported or settled before that: see hold.go. The one exception is an entry older than the relays' retention: see Counts.Stored.
 //
-// Workers run an entry once its writers are final: see graph. Predicted inputs, if the attempt has them, only let a chain of entries
+// Workers run an entry once its writers have run, agreed or not: see graph. Predicted inputs, if the attempt has them, only let a chain of entries
 // run early, on many cores at once. A run on wrong inputs is thrown away. The loop itself runs nothing.
 //
 // A Finisher is a step function. After each step its driver gives the Events to whoever made the attempts, which may be on
@@ -21,6 +21,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
@@ -44,6 +45,8 @@ type World interface {
 	Outcome(place *entry.Place, done func(*entry.Outcome, error))
 	// Execute has another core drive a worker.
 	Execute(w *Worker)
+
+	agreement.World
 }
 
 // A Config describes the node.
@@ -65,7 +68,9 @@ type Attempt struct {
 	Owner any
 	// Vouchers are the gateways that have checked the signature or passed on a witness, if the attempt is a lane's.
 	Vouchers []string
-	Payer    protocol.Payer
+	// Helper is the gateway whose results of precompiles this process has taken for the transaction, if any. See evm.Remember.
+	Helper string
+	Payer  protocol.Payer
 
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim; or nil, and then no key is blamed if it is void
@@ -79,7 +84,7 @@ type Attempt struct {
 	NotBefore   uint64 // see protocol.Submission
 	AnyBlock    bool   // its run has read more of its block than those say
 	Independent bool   // see protocol.Submission
-	// ByHosts leaves its run to its hosts. Waiting for them keeps dear transactions from outrunning them.
+	// ByHosts leaves its first run to its hosts. Waiting for them keeps dear transactions from outrunning them.
 	ByHosts bool
 	// Structure, if set, is a contract whose slots lead to others of its own, as in a list of orders. A write
 	// of any of them from outside the lane could spoil a whole chain. So all its calls are to go to the lane.
@@ -130,13 +135,18 @@ type Counts struct {
 	BorrowedRuns uint64  // those of them that were run here
 	Replays      uint64  // entries whose outputs a replay foresaw
 	Misforeseen  uint64  // entries whose outputs were not as foreseen, which only a bug can cause
+	Foretold     uint64  // entries with inputs that two forerunners told
+	Redone       uint64  // entries that were run again because they had built on a wrong outcome
+	Stored       uint64  // entries whose outcome rests on a stored result alone, because relays have pruned what a second run needs
+	// Agreement is as of the last Flush.
+	Agreement agreement.Counts
 }
 
 // Reasons count the outcomes that hosts were asked for.
 type Reasons struct {
 	Heavy    uint64 // see Attempt.ByHosts
-	NoCode   uint64 // its code was only just created, or was not to be had
-	NoInput  uint64 // no relay gave one of its writers
+	NoCode   uint64 // its code was not to be had
+	NoInput  uint64 // relays have pruned one of its writers
 	Followed uint64 // it is another finisher's, which as a rule has settled it
 }
 
@@ -150,6 +160,7 @@ type Finisher struct {
 	world   World
 	library execute.Library
 	events  []Event
+	panel   *agreement.Panel
 
 	submitter
 	resolver
@@ -161,6 +172,7 @@ func New(config Config, clock *step.Clock, world World) *Finisher {
 	f := &Finisher{config: config, clock: clock, log: predict.NewLog(clock), world: world, library: config.Codes.Get}
 	f.lastTag, f.results.pages = config.Seed, map[entry.Position]*[pageResults]*result{}
 	f.borrower = borrower{loans: map[entry.Position]*loan{}, wanted: map[entry.Position]*loan{}, lackCode: map[common.Hash][]func(){}, askLimit: mostAsked}
+	f.panel = agreement.New(clock, world, caller{f}, config.Seed)
 	f.graph.spareCores = config.SpareCores
 	return f
 }
@@ -171,6 +183,7 @@ func (f *Finisher) Log() *predict.Log { return f.log }
 // Events returns what has happened since the last call, in order.
 func (f *Finisher) Events() []Event {
 	f.collect()
+	f.review()
 	events := f.events
 	f.events = nil
 	return events
@@ -179,6 +192,11 @@ func (f *Finisher) Events() []Event {
 // Flush sends what has gathered, and returns when the next step is due.
 func (f *Finisher) Flush() time.Duration {
 	f.startWorkers()
+	due := f.flushForetelling()
 	f.flushLoans()
-	return min(f.flushQuestions(), f.flushLog())
+	due = min(due, f.flushQuestions(), f.flushLog(), f.panel.Flush())
+	if f.Counts.Agreement = f.panel.Counts; f.toReview.Len() > 0 {
+		return f.clock.Now()
+	}
+	return due
 }

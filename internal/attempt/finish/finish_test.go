@@ -1,7 +1,6 @@
 package finish_test
 
 import (
-	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -16,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
@@ -63,6 +63,10 @@ type network struct {
 	runTakes   time.Duration
 	onDisk     entry.Position // up to here, hosts have no outputs
 	crowded    bool
+
+	listed     []cluster.Node
+	others     map[string]*other // the nodes that only make second runs
+	objections []protocol.Objection
 }
 
 // A node is a finisher and its finish.World.
@@ -70,6 +74,9 @@ type node struct {
 	*finish.Finisher
 	*network
 	codes     *lru.SizeConstrainedCache[common.Hash, []byte]
+	name      string
+	roster    *agreement.Roster
+	own       *execute.Executor
 	paused    bool
 	ended     map[*finish.Attempt]finish.Event
 	blamed    []entry.Key
@@ -82,6 +89,7 @@ type node struct {
 func start(t *testing.T, seed uint64, nodes int) *network {
 	file := &cluster.File{ChainID: cluster.DevChainID, Groups: 1}
 	n := &network{T: t, random: rand.New(rand.NewPCG(seed, 0)), rules: order.New(file), executor: execute.New(file.ChainID), counts: []common.Hash{{}}}
+	n.addOthers()
 	n.notes = map[entry.Position]*entry.Settlement{}
 	n.apply(&protocol.SubmitRequest{Gateway: "node-0", Code: [][]byte{code}})
 	for range nodes {
@@ -95,7 +103,8 @@ func start(t *testing.T, seed uint64, nodes int) *network {
 func (n *network) addNode() *node {
 	i := len(n.nodes)
 	d := &node{network: n, ended: map[*finish.Attempt]finish.Event{}, open: map[entry.Position]bool{}, codes: lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)}
-	d.Finisher = finish.New(finish.Config{Name: fmt.Sprint("node-", i), ChainID: cluster.DevChainID, Seed: uint64(i+1) << 40, Codes: d.codes, SpareCores: 2}, &n.clock, d)
+	d.name, d.own = fmt.Sprint("node-", i), execute.New(cluster.DevChainID)
+	d.Finisher = finish.New(finish.Config{Name: d.name, ChainID: cluster.DevChainID, Seed: uint64(i+1) << 40, Codes: d.codes, SpareCores: 2}, &n.clock, d)
 	n.nodes = append(n.nodes, d)
 	return d
 }
@@ -184,6 +193,11 @@ func (d *node) Submit(request *protocol.SubmitRequest, done func(*protocol.Submi
 		attempt := &request.Submissions[i].Attempt
 		attempt.Claims = slices.Clone(attempt.Claims)
 	}
+	for _, note := range request.Settled {
+		if !d.outcomes[note.Position-1].Checksums().Match(&note) {
+			d.Errorf("%s settles position %d wrongly", d.name, note.Position)
+		}
+	}
 	d.blamed = append(d.blamed, request.Misleading...)
 	reply := d.apply(request)
 	d.feed.TellInputs(request, reply)
@@ -211,6 +225,9 @@ func (d *node) Code(ref protocol.CodeRef, done func(error)) {
 
 func (d *node) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 	o := *d.outcomes[place.Position-1]
+	if o.Answerer = entry.NodeIDOf("host"); d.others["host"].x.Miscompute != nil {
+		o.GasUsed, o.Digest, o.Outputs = o.GasUsed+1, o.Digest+1, entry.AppendValue(nil, 1, new(word(1000)))
+	}
 	if place.Position <= d.onDisk {
 		o.Inputs, o.Outputs = nil, nil
 	}
@@ -235,7 +252,7 @@ func (d *node) Execute(w *finish.Worker) {
 	next = func() {
 		if w.Next(func() {}) {
 			soon(func() {
-				if gas := w.Run(d.executor); gas > 0 && d.runTakes > 0 {
+				if gas := w.Run(d.own); gas > 0 && d.runTakes > 0 {
 					w.Charge(d.runTakes)
 					d.clock.After(d.runTakes, next)
 				} else {
@@ -296,7 +313,7 @@ func TestAChainThatWasPredictedRightIsRunOnceAndNeedsNobody(t *testing.T) {
 	for i, a := range chain {
 		d.logs(a, i+1)
 	}
-	if d.Counts != (finish.Counts{Runs: 100}) {
+	if d.ownCounts() != (finish.Counts{Runs: 100}) {
 		t.Errorf("%+v", d.Counts)
 	}
 }
@@ -319,7 +336,7 @@ func TestAChainWithoutPredictionsIsRunOnceByOneWorker(t *testing.T) {
 	for i, a := range chain {
 		d.logs(a, i+1)
 	}
-	if d.Counts != (finish.Counts{Runs: 100}) || d.workers != 1 {
+	if d.ownCounts() != (finish.Counts{Runs: 100}) || d.workers != 1 {
 		t.Errorf("%+v, on %d workers", d.Counts, d.workers)
 	}
 }
@@ -384,7 +401,7 @@ func TestEvenARightPredictionWaitsForItsWritersSettlement(t *testing.T) {
 	writer.paused = false
 	n.pass(roundTrips)
 	reader.logs(a, 2)
-	if reader.Counts != (finish.Counts{Runs: 1, Looked: 1}) {
+	if reader.ownCounts() != (finish.Counts{Runs: 1, Looked: 1}) {
 		t.Errorf("%+v", reader.Counts)
 	}
 }
@@ -396,7 +413,7 @@ func TestASettledInputComesWithTheAdmission(t *testing.T) {
 	reader := n.nodes[1]
 	a := reader.call(7, nil)
 	n.pass(roundTrips)
-	if reader.logs(a, 2); reader.Counts != (finish.Counts{Runs: 1, Looked: 1}) || reader.questions > 0 {
+	if reader.logs(a, 2); reader.ownCounts() != (finish.Counts{Runs: 1, Looked: 1}) || reader.questions > 0 {
 		t.Errorf("%+v, and %d questions", reader.Counts, reader.questions)
 	}
 }
@@ -483,18 +500,29 @@ func TestManyReadersOfAnOverdueWriterBorrowItOnce(t *testing.T) {
 }
 
 func TestAnOutcomeThatIsNotToBeHadEndsItsReadersWithAnError(t *testing.T) {
+	n := start(t, 1, 2)
+	n.hostsErr, n.relaysErr = errPruned, errPruned
+	n.nodes[0].placeAndPause(0)
+	d := n.nodes[1]
+	chain := d.callUnpredicted(2)
+	d.pass(2*entry.BlockInterval + 2*roundTrips)
+	for _, a := range chain {
+		if e := d.ended[a]; e.Err == nil {
+			t.Errorf("it has ended with %+v", e.Outcome)
+		}
+	}
+}
+
+func TestAHeavyEntryWhoseHostsHaveNoOutcomeIsRunHere(t *testing.T) {
 	d := start(t, 1, 1).nodes[0]
-	d.hostsErr = errors.New("pruned")
+	d.hostsErr = errPruned
 	writer := attempt(d.newSender(), 0, 0, nil)
 	writer.ByHosts = true
 	d.Finisher.Submit(writer)
 	reader := d.call(1, nil)
 	d.pass(2 * roundTrips)
-	for _, a := range []*finish.Attempt{writer, reader} {
-		if e := d.ended[a]; e.Err == nil {
-			t.Errorf("it has ended with %+v", e.Outcome)
-		}
-	}
+	d.logs(writer, 1)
+	d.logs(reader, 2)
 }
 
 func TestAnotherNodesWriteThatMakesAnAttemptVoidIsBlamed(t *testing.T) {

@@ -27,7 +27,7 @@ type graph struct {
 	// freeWorkers have been started, and will soon take what is ready: they are not following a chain, and their runs are quick.
 	freeWorkers int
 
-	// done have a final outcome, or need their hosts. An attempt is listed before those that take inputs from it.
+	// done have had their runs, or need their hosts. An attempt is listed before those that take inputs from it.
 	done        []*Attempt
 	collections uint64 // how often the loop has taken those
 
@@ -54,6 +54,25 @@ type node struct {
 func (g *graph) add(a *Attempt) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.link(a)
+}
+
+// addAgain is add for an attempt that has been done.
+func (g *graph) addAgain(a *Attempt) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a.node = node{isSketched: true}
+	g.link(a)
+}
+
+// replaceResult takes an attempt that is done. A lookout may still read that field.
+func (g *graph) replaceResult(a *Attempt, r *result) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	a.result = r
+}
+
+func (g *graph) link(a *Attempt) {
 	var deepest *result
 	for i := range a.inputs {
 		in := &a.inputs[i]
@@ -183,7 +202,7 @@ func (g *graph) wake(a *Attempt, r *result) (isReadyHeir bool) {
 	return false
 }
 
-// learn takes a result that the loop has from the leader or from hosts.
+// learn takes a result that the loop has from other nodes.
 func (g *graph) learn(r *result, e effects) {
 	r.effects = e
 	g.mu.Lock()

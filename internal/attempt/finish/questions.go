@@ -62,7 +62,7 @@ func (f *Finisher) answer(q *question, output protocol.Output) {
 	q.source.Position = cmp.Or(output.Instead, q.source.Position)
 	switch {
 	case output.Verdict != 0:
-		f.graph.learn(q.result, effects{output.Verdict, []entry.Change{{Key: q.source.Key, After: output.Value}}})
+		f.learnAgreed(q.result, effects{output.Verdict, []entry.Change{{Key: q.source.Key, After: output.Value}}})
 	case output.Pending:
 		switch {
 		case q.hasBorrowed:

@@ -29,7 +29,7 @@ func TestAChainThatKeepsUpIsNotRecorded(t *testing.T) {
 		d.callUnpredicted(50)
 		d.pass(2 * roundTrips)
 	}
-	if d.Counts != (finish.Counts{Runs: 1000}) || d.workers != 20 {
+	if d.ownCounts() != (finish.Counts{Runs: 1000}) || d.workers != 20 {
 		t.Errorf("%+v, on %d workers", d.Counts, d.workers)
 	}
 }

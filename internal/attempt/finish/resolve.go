@@ -7,15 +7,20 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
 // A resolver is the loop's part in finding outcomes. It feeds the graph with attempts and with what other nodes know, and collects what is done.
 type resolver struct {
-	graph     graph
-	results   resultTable
-	collected []*Attempt // empty between steps
-	questions []question
-	askedAt   time.Duration
+	graph       graph
+	results     resultTable
+	collected   []*Attempt // empty between steps
+	questions   []question
+	askedAt     time.Duration
+	foretelling step.FIFO[*Attempt] // that wait for forerunners to tell their inputs, oldest first
+	toReview    step.FIFO[*Attempt]
+	gatherer    gatherer
+	summer      entry.Summer
 
 	open int // attempts that are placed, and have not ended
 }
@@ -32,7 +37,9 @@ type ordered struct {
 	node
 	work
 
-	hasFetchedCode bool // only the loop uses it
+	// Only the loop uses the rest.
+	held
+	hasFetchedCode bool
 }
 
 // place takes an attempt's position, and the writer of each of its inputs. It leaves the claims in other cores' caches, unless a writer is another node's.
@@ -47,7 +54,6 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 		count += min(writer, 1)
 	}
 	a.inputs = make([]input, 0, count)
-	asked := len(f.questions)
 	var told uint64 // a bit for each of the first claims
 	for i := range entry.Unpack(admission.Inputs, len(a.Claims)) {
 		told |= 1 << i
@@ -60,32 +66,69 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 	if admission.Previous != 0 {
 		f.seek(a, previousAttempt, admission.Previous)
 	}
-	if len(f.questions) > asked || len(a.inputs) < int(count) && !a.ByHosts {
+	lacksInputs := a.awaitsOthers()
+	if lacksInputs || len(a.inputs) < int(count) {
 		f.Counts.Looked++
+	}
+	detail := protocol.SumOnly
+	if a.ByHosts {
+		detail = protocol.WithOutcome
+	} else if lacksInputs {
+		detail = protocol.WithInputs
+	}
+	switch forerunners := f.openCase(a, detail); {
+	case lacksInputs && forerunners >= 2:
+		a.stamp()
+		f.foretelling.Push(a)
+	case lacksInputs:
+		a.stamp()
+		f.askForInputs(a)
+	case forerunners == 0 && a.canAnticipate():
+		a.stamp()
+		f.panel.Anticipate(a.search)
 	}
 	f.graph.add(a)
 }
 
 func (f *Finisher) seek(a *Attempt, claim int32, writer entry.Position) {
 	r := f.results.get(writer)
-	switch {
-	case r == nil && a.ByHosts:
-		return
-	case r == nil:
-		source := protocol.Source{Position: writer, Key: protocol.SenderKey(a.Tx.From)}
-		if claim != previousAttempt {
-			source.Key = a.Claims[claim].Key
-		}
-		switch r = new(result); {
-		case source.Key.Kind != entry.Code:
-			f.questions = append(f.questions, question{attempt: a, result: r, source: source})
-		case a.Inputs == nil || entry.IsCodeHash(a.Inputs[claim]): // new code is left to the hosts
-			r.isFinal.Store(true)
-		default: // no settlement has a delegation's pointer
-			f.borrowFor(r, writer)
-		}
+	if r == nil {
+		r = &result{isStandIn: true}
 	}
 	a.inputs = append(a.inputs, input{from: r, claim: claim})
+}
+
+// flushForetelling returns when the next attempt will have waited too long for forerunners.
+func (f *Finisher) flushForetelling() time.Duration {
+	for ; f.foretelling.Len() > 0; f.foretelling.Pop() {
+		a := f.foretelling.Peek()
+		if due := a.placedAt + f.log.Overdue(); due > f.clock.Now() && a.awaitsOthers() {
+			return due
+		}
+		f.askForInputs(a)
+	}
+	return step.Never
+}
+
+// askForInputs turns to the log for the inputs from other nodes' entries that forerunners have not told.
+func (f *Finisher) askForInputs(a *Attempt) {
+	for i := range a.inputs {
+		switch r, claim := a.inputs[i].from, a.inputs[i].claim; {
+		case !r.isAwaitedFromOthers():
+		case claim == previousAttempt:
+			f.questions = append(f.questions, question{attempt: a, result: r, source: protocol.Source{Position: a.admission.Previous, Key: protocol.SenderKey(a.Tx.From)}})
+		case a.Claims[claim].Kind == entry.Code: // no settlement has code, or a delegation's pointer
+			f.borrowFor(r, a.admission.Writers[claim])
+		default:
+			f.questions = append(f.questions, question{attempt: a, result: r, source: protocol.Source{Position: a.admission.Writers[claim], Key: a.Claims[claim].Key}})
+		}
+	}
+}
+
+// learnAgreed makes a result final with effects that need no second run.
+func (f *Finisher) learnAgreed(r *result, e effects) {
+	r.isAgreed = true
+	f.graph.learn(r, e)
 }
 
 func (f *Finisher) startWorkers() {
@@ -94,7 +137,7 @@ func (f *Finisher) startWorkers() {
 	}
 }
 
-// collect ends the attempts that workers have concluded.
+// collect holds the attempts that workers have concluded.
 func (f *Finisher) collect() {
 	done := f.graph.collect(f.collected)
 	f.events = slices.Grow(f.events, len(done))
@@ -110,12 +153,14 @@ func (f *Finisher) collect() {
 			f.Counts.Misforeseen++
 		}
 		switch {
+		case a.outcome != nil:
+			f.holdOwnRun(a)
+		case a.hasSupersededInput():
+			f.runAgain(a)
 		case a.loan != nil:
-			f.collectBorrowed(a)
-		case a.outcome == nil:
-			f.findOutcome(a)
+			f.findBorrowedOutcome(a)
 		default:
-			f.end(a, &a.entry.Place)
+			f.findOutcome(a)
 		}
 	}
 	clear(done)
@@ -136,7 +181,7 @@ func (f *Finisher) findOutcome(a *Attempt) {
 	f.askHosts(a)
 }
 
-// end settles and reports an attempt's final outcome.
+// end settles and reports an attempt's agreed outcome.
 func (f *Finisher) end(a *Attempt, place *entry.Place) {
 	for _, key := range a.blamed {
 		f.blame(key)

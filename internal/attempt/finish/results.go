@@ -12,13 +12,13 @@ import (
 // A result is what later entries need of an earlier entry. It outlives the attempt.
 // For another node's entry, it may have only the key that the leader was asked for.
 type result struct {
-	// isFinal is set once, under the graph's lock. From then on effects never change, and any goroutine may read them.
+	// isFinal says that a run has had inputs that are final too. It may yet prove wrong: see isAgreed. It is set once, under the graph's lock. From then on effects never change, and any goroutine may read them.
 	isFinal     atomic.Bool
 	isOwn       bool // this finisher got the entry placed
 	isPredicted bool // its maker has predicted it, and so may have built on it
-	isBorrowed  bool
+	isStandIn   bool // it stands for another node's entry in one input of one attempt
 	effects     effects
-	code        [][]byte // behind the hashes in effects, if it is borrowed. It is set with those
+	code        [][]byte // behind the hashes in effects. It is set with those
 	// isForeseen is set likewise, once a replay has told what the effects are going to be, or an early run on such foreseen inputs.
 	isForeseen atomic.Bool
 	foreseen   effects
@@ -29,7 +29,21 @@ type result struct {
 	// heir is probably the next attempt on its hottest key: of those whose deepest writer it is, the first to take the most inputs from it.
 	heir       *Attempt
 	heirInputs int32
+
+	// Only the loop uses the rest. A final result comes to be agreed, or else to have a successor.
+	isAgreed  bool
+	successor *result
+	behind    *Attempt // the last that is held until then
 }
+
+func (r *result) latest() *result {
+	for r.successor != nil {
+		r = r.successor
+	}
+	return r
+}
+
+func (r *result) isAwaitedFromOthers() bool { return r.isStandIn && !r.isFinal.Load() }
 
 // effects are what an entry has done, as far as that is known.
 type effects struct {

@@ -34,7 +34,7 @@ type Worker struct {
 
 	collection uint64        // the loop's last, as far as it has seen
 	unseen     time.Duration // its work since then, or since it woke the loop
-	inputs     []common.Hash
+	gatherer
 
 	sketch    sketch             // to record
 	recording *execute.Recording // that it has made, or is to replay
@@ -50,9 +50,10 @@ type work struct {
 	wasMisforeseen bool
 	took           time.Duration
 	wasDoomed      bool
-	// outcome is of its last run. Once the attempt is done, it is final, or else nil: then hosts must be asked.
+	// outcome is of its last run. Once the attempt is done, that had final inputs, or else it is nil: then hosts must be asked.
 	outcome    *entry.Outcome
 	settlement entry.Settlement // of the outcome
+	sum        uint64           // of that run, once the attempt is done
 	blamed     []entry.Key
 }
 
@@ -200,10 +201,7 @@ func (w *Worker) conclude(x *execute.Executor, a *Attempt, actual *entry.Work) (
 	if o == nil {
 		return gas
 	}
-	a.result.effects = effects{o.Verdict, o.Changes}
-	if a.result.isBorrowed {
-		a.result.code = o.Code
-	}
+	a.result.effects, a.result.code, a.sum = effects{o.Verdict, o.Changes}, o.Code, x.Sum(actual, o)
 	a.wasMisforeseen = a.result.isForeseen.Load() && !a.result.foreseen.isSame(&a.result.effects)
 	if a.wasDoomed = actual.Doomed; o.Verdict == entry.Void && !actual.Doomed {
 		gas += a.blameStructures(x, w.library, a.blameKeys())
@@ -242,7 +240,9 @@ func (a *Attempt) stamp() {
 }
 
 func (a *Attempt) newEntry() *entry.Entry {
-	return &entry.Entry{Place: a.admission.Place, Attempt: entry.Attempt{Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim, Delegations: a.Tx.Delegations}, Previous: a.admission.Previous}
+	tx := a.Tx
+	attempt := entry.Attempt{Hash: tx.Hash, Sender: tx.From, Nonce: tx.Nonce, Raw: tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim, Delegations: tx.Delegations}
+	return &entry.Entry{Place: a.admission.Place, Attempt: attempt, Previous: a.admission.Previous}
 }
 
 // A basis is the least that an attempt's inputs rest on.
@@ -254,8 +254,11 @@ const (
 	final // the rule of this package gives all of them
 )
 
+// A gatherer has the memory for one attempt's inputs at a time.
+type gatherer struct{ inputs []common.Hash }
+
 // gather returns the best that is known of an attempt's inputs.
-func (w *Worker) gather(a *Attempt) (entry.Work, basis) {
+func (w *gatherer) gather(a *Attempt) (entry.Work, basis) {
 	found, least := entry.Work{Entry: a.entry, Inputs: w.given(a)}, final
 	for i := range a.inputs {
 		switch r, claim := a.inputs[i].from, a.inputs[i].claim; {
@@ -272,8 +275,8 @@ func (w *Worker) gather(a *Attempt) (entry.Work, basis) {
 	return found, least
 }
 
-// given returns an attempt's witnesses, and the settled inputs of its admission in place of some. The worker uses that memory again.
-func (w *Worker) given(a *Attempt) []common.Hash {
+// given returns an attempt's witnesses, and the settled inputs of its admission in place of some.
+func (w *gatherer) given(a *Attempt) []common.Hash {
 	w.inputs = slices.Grow(w.inputs[:0], len(a.Claims))[:len(a.Claims)]
 	for i := range a.Claims {
 		w.inputs[i] = a.Claims[i].Value
@@ -292,16 +295,16 @@ func (e *effects) give(to *entry.Work, claim int32) bool {
 	}
 	key := &to.Entry.Claims[claim].Key
 	value := e.find(key)
-	if value == nil || key.Kind == entry.Code && entry.IsCodeHash(*value) { // the log may not have that code yet
+	if value == nil || key.Kind == entry.Code && entry.IsCodeHash(*value) { // see giveCode
 		return false
 	}
 	to.Inputs[claim] = *value
 	return true
 }
 
-// giveCode is give for an input that is code. Only a borrowed entry takes that from its writer, whose result must be final.
+// giveCode is give for an input that is code. That comes from its writer, whose result must be final, since the log may not have it yet.
 func (r *result) giveCode(to *entry.Work, claim int32) bool {
-	if !r.isBorrowed || claim == previousAttempt {
+	if claim == previousAttempt {
 		return false
 	}
 	value := r.effects.find(&to.Entry.Claims[claim].Key)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm/execute"
@@ -38,6 +39,9 @@ type World struct {
 	codes        cache.Codes
 	fetchingCode chan struct{}
 	executors    sync.Pool
+
+	roster *agreement.Roster
+	listed []*peers.Member // when that was made
 }
 
 // New returns a world with a loop of its own, which has yet to Run. It calls nothing back once the context has ended.

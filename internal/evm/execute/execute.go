@@ -24,6 +24,8 @@ type Library func(common.Hash) ([]byte, bool)
 type Executor struct {
 	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
 	Crash *evm.Result
+	// Miscompute, which only tests set, may change what the EVM has found for an entry.
+	Miscompute func(*entry.Entry, *evm.Result)
 	// Summer gives the checksum of a run.
 	entry.Summer
 
@@ -76,6 +78,9 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		}
 		if r.OverBudget && !claimBinds {
 			return nil, true
+		}
+		if x.Miscompute != nil && !r.Aborted && !r.OverBudget {
+			x.Miscompute(e, r)
 		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)

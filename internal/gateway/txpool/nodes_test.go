@@ -10,9 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
@@ -22,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/detector"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -50,6 +53,7 @@ type node struct {
 	cache   *cache.Cache
 	hearers []func(updates []byte)
 	meter   detector.Meter
+	roster  *agreement.Roster
 
 	paused bool // it does nothing, and what is sent to it waits
 	killed bool // likewise, but an offer to it fails
@@ -238,7 +242,7 @@ func (l *loop) Entries(request *protocol.EntriesRequest, done func(*protocol.Ent
 	n := l.n
 	l.ask(others, nil, func() func() {
 		if slices.Min(request.Positions) <= n.pruned {
-			return func() { done(nil, errors.New("pruned")) }
+			return func() { done(nil, rpc.Errorf(rpc.Pruned, "pruned")) }
 		}
 		reply := logtest.WithSources(request.Positions, 512, func(p entry.Position) (*entry.Entry, *entry.Settlement) {
 			return n.log[p-1].Entry, n.log[p-1].settlement
@@ -256,9 +260,41 @@ func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 		if place.Position <= n.pruned {
 			return func() { done(nil, errors.New("pruned")) }
 		}
-		return func() { done(e.outcome, nil) }
+		answer := *e.outcome
+		answer.Answerer = entry.NodeIDOf("host")
+		return func() { done(&answer, nil) }
 	})
 }
+
+// Roster has two nodes that make all second runs, on cores of their own, and one that stands for all hosts.
+func (l *loop) Roster() *agreement.Roster {
+	if l.roster == nil {
+		nodes := []cluster.Node{{Name: l.name}, {Name: "relay-0", Role: cluster.Relay}, {Name: "relay-1", Role: cluster.Relay}, {Name: "host", Role: cluster.Host}}
+		l.roster = agreement.NewRoster(l.name, nodes, nil)
+	}
+	return l.roster
+}
+
+func (l *loop) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	reply, gas, err := rerun.Answer(l.n.executor, allCode(l.n.code), request)
+	due := l.n.now
+	if len(request.Wanted) > 0 && request.Wanted[0].Detail == protocol.SumOnly { // otherwise it runs beside the hosts, whose runs take no time here
+		due += l.n.timeOf(gas)
+	}
+	l.ask(others, func() bool { return l.n.now < due }, func() func() { return func() { done(reply, err) } })
+}
+
+type allCode map[common.Hash][]byte
+
+func (c allCode) Get(hash common.Hash) ([]byte, bool) { return c[hash], c[hash] != nil }
+
+func (allCode) Add(common.Hash, []byte) bool { return false }
+
+func (l *loop) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
+	panic("there is no forerunner")
+}
+
+func (l *loop) Object(o *protocol.Objection) { l.n.Errorf("%s objects: %+v", l.name, o) }
 
 func (l *loop) Execute(w *finish.Worker) { l.drive(w, l.n.now) }
 

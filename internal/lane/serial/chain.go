@@ -489,6 +489,9 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
 	}
 	s.Owner, s.Vouchers, a.claims = a, a.vouchers(), nil
+	if j.hasHelp {
+		s.Helper = j.gateway.name
+	}
 	s.Time, s.Ancestry = a.run.Block()
 	s.Overwritten, l.chain.overwritten = l.chain.overwritten, nil
 	s.AnyBlock, s.NotBefore = j.wasFreed && !j.Exact, a.run.NotBefore

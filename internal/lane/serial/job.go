@@ -18,6 +18,7 @@ type Offer struct {
 	Tx        *evm.Tx
 	shape     uint64 // its ID, or 0
 	variables uint64 // see variablesOf
+	hasHelp   bool   // its gateway has told the results of precompiles
 	wasBehind bool   // only its block has kept it off the short path
 	wasSteady bool   // so it has had its chance of the short path
 	// These are nil unless a Division has set them.
@@ -71,7 +72,7 @@ func decode(offered *protocol.Offered) (*Offer, error) {
 	}
 	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
 	o := &Offer{Offered: *offered, Tx: tx}
-	o.Verified = nil
+	o.Verified, o.hasHelp = nil, len(offered.Verified) > 0
 	return o, nil
 }
 

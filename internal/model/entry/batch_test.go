@@ -27,7 +27,7 @@ func sampleBatch() *Batch {
 		Entries: []*Entry{full, bare}, Code: [][]byte{{0x60}}, Teams: []TeamSettings{{Name: "team"}},
 		Settled: []Settlement{{
 			Position: 980, Sender: common.Address{5}, Nonce: 1, Verdict: Reverted, GasUsed: 21_000, Receipt: 14,
-			Inputs: []byte{1, 1, 2}, Outputs: []byte{1, 1, 3}, Writes: 15, Source: 16, Answerer: 17, Digest: 18, Groups: []Group{1, 400},
+			Inputs: []byte{1, 1, 2}, Outputs: []byte{1, 1, 3}, Writes: 15, Source: 16, Answerer: 17, Second: 19, Digest: 18, Groups: []Group{1, 400},
 		}, {Position: 1001, Verdict: Void}},
 	}
 }

@@ -185,7 +185,7 @@ type Settlement struct {
 	// Writes is a checksum of Outputs and, if Source had it, of the new code. Hosts get only this, and compare it with their own.
 	Writes   uint64
 	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
-	Answerer NodeID // the host that told Source the outcome; 0 if Source ran the entry itself
+	Answerer NodeID // the node that told Source the outcome; 0 if Source ran the entry itself
 
 	// The rest is empty before compat.PackedLog.
 
@@ -194,6 +194,8 @@ type Settlement struct {
 	Digest uint64
 	// Groups are the participants of the entry, as the sequencer stamps them. Only relays need them.
 	Groups []Group
+	// Second is a node on another machine whose run had the same checksum, or 0 if the settlement tells of no such run.
+	Second NodeID
 }
 
 // A Batch is one step of the log. All its entries belong to one block.
@@ -260,7 +262,7 @@ type Outcome struct {
 	// Digest covers the whole outcome as it was first computed, so that
 	// participants can compare even the parts that they do not keep. Before compat.DigestWithoutGroups it covers the groups too.
 	Digest uint64
-	// Answerer is the host that told the outcome to another node. It is set only in that answer.
+	// Answerer is the node that told the outcome to another node. It is set only in that answer.
 	Answerer NodeID
 }
 

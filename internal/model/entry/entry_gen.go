@@ -1851,8 +1851,8 @@ func (z *RangeFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SettlementFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
@@ -1869,6 +1869,7 @@ func (z *SettlementFields) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Groups {
 		o = msgp.AppendUint16(o, uint16(z.Groups[za0002]))
 	}
+	o = msgp.AppendUint32(o, uint32(z.Second))
 	return
 }
 
@@ -2018,6 +2019,18 @@ func (z *SettlementFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Second")
+				return
+			}
+			z.Second = NodeID(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2032,7 +2045,7 @@ func (z *SettlementFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettlementFields) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs) + msgp.BytesPrefixSize + len(z.Outputs) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + msgp.Uint32Size
 	return
 }
 

@@ -48,19 +48,19 @@ func (e *Entry) UnmarshalMsg(b []byte) ([]byte, error) {
 // SettlementFields are those of a Settlement, with their generated encoding.
 type SettlementFields Settlement
 
-var settlementTuple = packing.GrownTuple{Released: 11, Added: 2, Empty: "\x00\x90"}
+var settlementTuple = packing.GrownTuple{Released: 11, Added: 3, Empty: "\x00\x90\x00"}
 
 // Msgsize implements msgp.Sizer.
 func (s *Settlement) Msgsize() int { return (*SettlementFields)(s).Msgsize() }
 
 // MarshalMsg implements msgp.Marshaler.
 func (s *Settlement) MarshalMsg(b []byte) ([]byte, error) {
-	return settlementTuple.Append(b, (*SettlementFields)(s), s.Digest != 0 || len(s.Groups) > 0)
+	return settlementTuple.Append(b, (*SettlementFields)(s), s.Digest != 0 || len(s.Groups) > 0 || s.Second != 0)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (s *Settlement) UnmarshalMsg(b []byte) ([]byte, error) {
-	s.Digest, s.Groups = 0, nil
+	s.Digest, s.Groups, s.Second = 0, nil, 0
 	return settlementTuple.Read(b, (*SettlementFields)(s))
 }
 

@@ -202,7 +202,7 @@ func (s *Settlement) appendStamp(b []byte) []byte {
 func (s *Settlement) Note() Piece { return PieceOf(s.appendNote(nil)) }
 
 func (s *Settlement) appendNote(b []byte) []byte {
-	b = packing.AppendNumbers(append(b, s.Sender[:]...), s.Nonce, s.GasUsed, uint64(s.Answerer))
+	b = packing.AppendNumbers(append(b, s.Sender[:]...), s.Nonce, s.GasUsed, uint64(s.Answerer), uint64(s.Second))
 	for _, sum := range [...]uint64{s.Receipt, s.Writes, s.Digest} {
 		b = binary.LittleEndian.AppendUint64(b, sum)
 	}
@@ -211,7 +211,7 @@ func (s *Settlement) appendNote(b []byte) []byte {
 
 func (s *Settlement) readNote(r *packing.Reader) {
 	copy(s.Sender[:], r.Take(len(s.Sender)))
-	s.Nonce, s.GasUsed, s.Answerer = r.Number(), r.Number(), NodeID(r.Number())
+	s.Nonce, s.GasUsed, s.Answerer, s.Second = r.Number(), r.Number(), NodeID(r.Number()), NodeID(r.Number())
 	s.Receipt, s.Writes, s.Digest = r.Fixed(), r.Fixed(), r.Fixed()
 	s.Inputs, s.Outputs = r.Bytes(), r.Bytes()
 }

@@ -10968,9 +10968,9 @@ func (z Notary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Host"
-	o = append(o, 0x84, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = append(o, 0x85, 0xa4, 0x48, 0x6f, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Host)
 	// string "Suspect"
 	o = append(o, 0xa7, 0x53, 0x75, 0x73, 0x70, 0x65, 0x63, 0x74)
@@ -10981,6 +10981,12 @@ func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WrongRun"
 	o = append(o, 0xa8, 0x57, 0x72, 0x6f, 0x6e, 0x67, 0x52, 0x75, 0x6e)
 	o = msgp.AppendBool(o, z.WrongRun)
+	// string "Agreed"
+	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Agreed {
+		o = msgp.AppendString(o, z.Agreed[za0001])
+	}
 	return
 }
 
@@ -11030,6 +11036,24 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WrongRun")
 				return
 			}
+		case "Agreed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed")
+				return
+			}
+			if zb0003 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+				return
+			}
+			for za0001 := range z.Agreed {
+				z.Agreed[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11044,7 +11068,10 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Objection) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Agreed {
+		s += msgp.StringPrefixSize + len(z.Agreed[za0001])
+	}
 	return
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // judgeSettlements reports the nodes in quarantine, and one objection against each other suspect.
-// Both are severe, although transactions go on: some client may have been given a wrong receipt.
+// Both are severe, although transactions go on: some machine computes wrongly.
 func (s *survey) judgeSettlements(r *Report) {
 	undecided := map[string]protocol.Objection{}
 	for _, member := range s.members {
@@ -21,7 +21,7 @@ func (s *survey) judgeSettlements(r *Report) {
 	if leader := s.replies[r.Leader]; leader != nil {
 		for _, q := range leader.Quarantined {
 			delete(undecided, q.Node)
-			r.add(true, "%s is in quarantine, because %s. Receipts may have been wrong: see docs/quarantine.md", q.Node, q.Why)
+			r.add(true, "%s is in quarantine, because %s: see docs/quarantine.md", q.Node, q.Why)
 		}
 	}
 	for _, suspect := range slices.Sorted(maps.Keys(undecided)) {

@@ -1,0 +1,138 @@
+package agreement
+
+import (
+	"slices"
+	"time"
+
+	"weft.dev/weft/internal/attempt/rerun"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/step"
+)
+
+// Open asks two forerunners for their runs, or three if the caller wants inputs, since that takes two answers. So one that freezes costs nothing.
+// It returns how many it waits for. A forerunner that is behind is asked only now and then, and no case waits for it.
+//
+// A case need not be opened before it begins.
+func (p *Panel) Open(c *Case) (expected int) {
+	now, wanted := p.clock.Now(), 2
+	if c.Detail != protocol.SumOnly {
+		wanted = 3
+	}
+	c.expected = c.expecting[:0]
+	for _, l := range p.forerunners {
+		switch lag := l.lag(now); {
+		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && l.Machine == p.roster.Self.Machine:
+		case l.isUp() && !l.isBehind && lag <= p.caller.Patience()+protocol.RunsPatience:
+			c.expected = append(c.expected, l)
+			l.want(c, c.Detail)
+		case now >= l.probeAt && l.open.Len() == 0 && !l.hasWanted():
+			l.want(c, c.Detail)
+		}
+	}
+	return len(c.expected)
+}
+
+func (l *link) want(c *Case, detail protocol.Detail) {
+	l.wanted, l.wanting = append(l.wanted, protocol.WantedRun{Position: c.Position, Detail: detail}), append(l.wanting, c)
+}
+
+func (l *link) hasWanted() bool { return len(l.wanted) > 0 }
+
+// recall asks the forerunners that have given a checksum for its outcome, once.
+func (p *Panel) recall(c *Case, sum uint64) {
+	if c.hasRecalled {
+		return
+	}
+	for _, l := range p.forerunners {
+		if slices.ContainsFunc(c.runs, func(r Run) bool { return r.Sum == sum && r.isForerun && r.By.ID == l.ID }) {
+			c.expected, c.hasRecalled = append(c.expected, l), true
+			l.want(c, protocol.WithOutcome)
+		}
+	}
+}
+
+// An awaited is a case that has waited for forerunners since it began.
+type awaited struct {
+	*Case
+	since time.Duration
+}
+
+func (p *Panel) await(c *Case) {
+	if c.Gas > rerun.LightGas {
+		p.clock.After(p.caller.Patience()+fair.LongestRun(c.Gas), func() { p.giveUp(c) })
+	} else {
+		p.awaited.Push(awaited{c, p.clock.Now()})
+	}
+}
+
+// expire has the cases rerun that have waited too long for forerunners. It returns when the next will have.
+func (p *Panel) expire() time.Duration {
+	for ; p.awaited.Len() > 0; p.awaited.Pop() {
+		first := p.awaited.Peek()
+		if !first.isOpen() {
+			continue
+		}
+		if due := first.since + p.caller.Patience(); due > p.clock.Now() {
+			return due
+		}
+		for _, l := range first.expected {
+			l.isBehind = true
+		}
+		p.giveUp(first.Case)
+	}
+	return step.Never
+}
+
+func (p *Panel) giveUp(c *Case) {
+	c.isOverdue = true
+	p.advance(c)
+}
+
+func (p *Panel) sendToForerunners() {
+	for _, l := range p.forerunners {
+		wanted, cases := l.wanted, l.wanting
+		l.wanted, l.wanting = nil, nil
+		for len(wanted) > 0 {
+			n := min(len(wanted), protocol.MostRuns)
+			p.askForerunner(l, wanted[:n], cases[:n])
+			wanted, cases = wanted[n:], cases[n:]
+		}
+	}
+}
+
+func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Case) {
+	sent := l.send(p.clock.Now(), 0)
+	p.world.Runs(l.Name, &protocol.RunsRequest{Wanted: wanted}, func(reply *protocol.RunsReply, err error) {
+		now, hasFailed := p.clock.Now(), err != nil || len(reply.Runs) != len(cases)
+		if l.hear(sent, now, hasFailed); hasFailed {
+			reply = &protocol.RunsReply{Runs: slices.Repeat([]protocol.Forerun{{State: protocol.RunSkipped}}, len(cases))}
+		}
+		if isPrompt := now-sent.sentAt <= p.caller.Patience(); !isPrompt {
+			l.isBehind = true
+		} else if slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }) {
+			l.isBehind = false
+		}
+		for i, c := range cases {
+			p.takeForerun(c, l, wanted[i].Detail, &reply.Runs[i])
+		}
+	})
+}
+
+func (p *Panel) takeForerun(c *Case, l *link, detail protocol.Detail, run *protocol.Forerun) {
+	i := slices.Index(c.expected, l)
+	switch {
+	case run.State == protocol.RunDone:
+		p.take(c, Run{By: l.Node, Sum: run.Sum, isForerun: true, inputs: run.Inputs, packed: run.Outcome})
+	case !c.isOpen():
+	case run.State == protocol.RunPending && i >= 0 && !c.isOverdue:
+		l.want(c, detail)
+		return
+	case c.hasRecalled: // a checksum whose outcome is not to be had must not keep the case open for ever
+		c.drop(l.Node)
+	}
+	if i >= 0 {
+		c.expected = slices.Delete(c.expected, i, i+1)
+	}
+	p.advance(c)
+}

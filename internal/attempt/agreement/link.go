@@ -1,0 +1,87 @@
+package agreement
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/attempt/rerun"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
+)
+
+const (
+	// A node that has failed is tried again after firstPause, and twice as long after each further failure.
+	firstPause   = 10 * time.Millisecond
+	longestPause = time.Second
+	// A node whose run was wrong is not asked for shunFor. By then it is in quarantine, unless it is spared.
+	shunFor = 10 * time.Second
+)
+
+// A link is what a panel knows of another node, by that node's work.
+type link struct {
+	*Node
+
+	open       step.FIFO[*call] // the light ones, oldest first. Only the first is sure to be unanswered
+	openGas    uint64           // of all that are unanswered
+	usual      time.Duration    // that a light request takes
+	answeredAt time.Duration
+	// isSilent means that it has answered nothing for longer than a request may take. It is sent nothing until it does, which bounds what waits for it.
+	isSilent bool
+	// pause is 0 unless its last call has failed. It is then sent only one empty request at a time, from probeAt on.
+	pause, probeAt time.Duration
+
+	// These are a forerunner's.
+	isBehind bool // its last answer was late
+	wanted   []protocol.WantedRun
+	wanting  []*Case // for each of those
+}
+
+// A call is a request to a link's node.
+type call struct {
+	sentAt     time.Duration
+	gas        uint64
+	isAnswered bool
+}
+
+func (l *link) isUp() bool { return l.pause == 0 && !l.isSilent }
+
+// lag returns how long its oldest unanswered request has taken.
+func (l *link) lag(now time.Duration) time.Duration {
+	if l.open.Len() == 0 {
+		return 0
+	}
+	return now - l.open.Peek().sentAt
+}
+
+// send notes a request. One that may rightly take long says nothing of the node's lag.
+func (l *link) send(now time.Duration, gas uint64) *call {
+	c := &call{sentAt: now, gas: gas}
+	if l.openGas += gas; gas <= rerun.LightGas {
+		l.open.Push(c)
+	}
+	return c
+}
+
+// hear notes the end of a request.
+func (l *link) hear(c *call, now time.Duration, hasFailed bool) {
+	c.isAnswered, l.answeredAt, l.isSilent = true, now, false
+	if l.openGas -= c.gas; c.gas <= rerun.LightGas && !hasFailed {
+		l.usual += (min(now-c.sentAt, 2*l.usual+firstPause) - l.usual) / 16 // one stall must not pass for the usual
+	}
+	for l.open.Len() > 0 && l.open.Peek().isAnswered {
+		l.open.Pop()
+	}
+	switch {
+	case now < l.probeAt: // this was sent before an earlier failure
+	case hasFailed:
+		l.pause = min(max(2*l.pause, firstPause), longestPause)
+		l.probeAt = now + l.pause
+	default:
+		l.pause = 0
+	}
+}
+
+func (l *link) shun(now time.Duration) { l.pause, l.probeAt = longestPause, now+shunFor }
+
+func (l *link) needsProbe(now time.Duration) bool {
+	return l.pause != 0 && now >= l.probeAt && l.open.Len() == 0
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/attempt/agreement"
+	"weft.dev/weft/internal/attempt/rerun"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// A miscomputing is the one machine of a seed that may run entries wrongly. All its nodes get the same entries wrong, and in the same way.
+type miscomputing struct {
+	machine string
+	every   entry.Position // it gets one entry in so many wrong, or none if that is 0
+}
+
+// listNodes puts the nodes on one machine, on three, or each on its own.
+func (w *world) listNodes() (nodes []cluster.Node) {
+	machines := []int{1, 3, len(w.nodes)}[w.report.Seed/8%3]
+	for i, n := range w.nodes { // the sequencers come first, so no machine has most of them
+		nodes = append(nodes, cluster.Node{Name: n.name, Role: roleOf(n), Addr: fmt.Sprintf("m%d:1", i%machines)})
+	}
+	return nodes
+}
+
+func roleOf(n *node) cluster.Role {
+	switch r := n.role.(type) {
+	case *sequencer:
+		return cluster.Sequencer
+	case *host:
+		return cluster.Host
+	case *predictor:
+		if r.gateway != nil {
+			return cluster.Gateway
+		}
+	}
+	return cluster.Lane
+}
+
+func (n *node) Roster() *agreement.Roster {
+	if n.roster == nil {
+		n.roster = agreement.NewRoster(n.name, n.w.listNodes(), nil)
+	}
+	return n.roster
+}
+
+func (w *world) nodeNamed(name string) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == name })]
+}
+
+// miscompute has a machine run some entries wrongly for a while.
+func (w *world) miscompute() {
+	w.miscomputeOn(pick(w, []*node{pick(w, w.nodes), pick(w, w.predictors).node, pick(w, w.groups)[0].node}), pick(w, []entry.Position{1, 3, 20}))
+	w.later(func() { w.wrong.every = 0 })
+}
+
+func (w *world) miscomputeOn(n *node, every entry.Position) {
+	w.wrong = miscomputing{cmp.Or(w.wrong.machine, n.Roster().Self.Machine), every}
+	w.mark("fault: a machine computes wrongly", w.wrong.machine, "one entry in", every)
+}
+
+func (n *node) getsWrong(p entry.Position) bool {
+	wrong := n.w.wrong
+	return wrong.every != 0 && p%wrong.every == 0 && n.Roster().Self.Machine == wrong.machine
+}
+
+// withOwnExecutor is withExecutor for a run that the rule of agreement must check.
+func (n *node) withOwnExecutor(use func(*execute.Executor)) {
+	n.w.withExecutor(func(x *execute.Executor) {
+		x.Miscompute = n.spoilRun
+		use(x)
+		x.Miscompute = nil
+	})
+}
+
+// spoilRun gives a wrong value to a write, a false void, or a wrong receipt.
+func (n *node) spoilRun(e *entry.Entry, r *evm.Result) {
+	if !n.getsWrong(e.Position) {
+		return
+	}
+	n.w.report.Marks[fmt.Sprint("fault: a ", roleOf(n), " runs an entry wrongly")]++ // too often for the trace
+	written := slices.IndexFunc(r.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Storage && a.After != a.Before })
+	switch kind := e.Position / n.w.wrong.every % 4; {
+	case kind < 2 && written >= 0:
+		r.Accesses[written].After[31] += 2
+	case kind == 2:
+		r.Aborted = true
+	default:
+		r.GasUsed++
+	}
+}
+
+// spoilAnswer stands for a host's wrong run, in what it tells a finisher. Its store stays right, so that the rest of the run can be checked.
+func (w *world) spoilAnswer(o *entry.Outcome) {
+	by := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return entry.NodeIDOf(n.name) == o.Answerer })]
+	if !by.getsWrong(o.Position) || o.Verdict == entry.Void {
+		return
+	}
+	w.mark("fault: a host answers with a wrong outcome", by, o.Position)
+	o.GasUsed, o.Digest = o.GasUsed+1, o.Digest+1
+	if o.Outputs = slices.Clone(o.Outputs); len(o.Outputs) > 2 && o.Outputs[len(o.Outputs)-1] > 3 {
+		o.Outputs[len(o.Outputs)-1] ^= 2
+	}
+}
+
+var errNoAnswer = errors.New("the connection has broken")
+
+// rerunCodes is the cache.Codes of a node that has none for other ends.
+type rerunCodes map[common.Hash][]byte
+
+func (c rerunCodes) Get(hash common.Hash) (code []byte, ok bool) {
+	code, ok = c[hash]
+	return code, ok
+}
+
+func (c rerunCodes) Add(hash common.Hash, code []byte) (evicted bool) {
+	c[hash] = code
+	return false
+}
+
+// Rerun sends the request's bytes, as far as the wire has them.
+func (o remote) Rerun(name string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	to := o.w.nodeNamed(name)
+	encoded, err := request.MarshalMsg(nil)
+	must(err)
+	fallible(o, func() (*protocol.RerunReply, error) {
+		reply, s := call(o.node, to, time.Second, func(reply func(*protocol.RerunReply, status)) {
+			to.spawn(func() { reply(to.answerRerun(encoded), answered) })
+		})
+		if s != answered {
+			return nil, errNoAnswer
+		}
+		return reply, nil
+	}, done)
+}
+
+func (n *node) answerRerun(encoded []byte) (reply *protocol.RerunReply) {
+	request := new(protocol.RerunRequest)
+	must(rpc.Decode(encoded, request))
+	if n.rerunCodes == nil {
+		n.rerunCodes = rerunCodes{}
+	}
+	var gas uint64
+	var err error
+	n.withOwnExecutor(func(x *execute.Executor) { reply, gas, err = rerun.Answer(x, n.rerunCodes, request) })
+	if must(err); len(reply.Missing) > 0 {
+		n.w.mark("second run lacks code", n)
+	}
+	n.spend(runTime + time.Duration(gas)*n.w.gasTime)
+	return reply
+}
+
+func (o remote) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
+	panic("there is no forerunner")
+}
+
+// Object has a gateway or a lane stopped and mended, half of the time. Otherwise the node goes on, as one that is spared does.
+func (o remote) Object(objection *protocol.Objection) {
+	w, suspect := o.w, o.w.nodeNamed(objection.Suspect)
+	if suspect.Roster().Self.Machine != w.wrong.machine {
+		failf("%v objects to %v, which has computed nothing wrongly: %+v", o, suspect, objection)
+	}
+	w.mark(fmt.Sprint("finisher objects to a ", roleOf(suspect)), o, suspect, objection.Position)
+	if _, isPredictor := suspect.role.(*predictor); isPredictor && w.chance(0.5) {
+		w.schedule(w.between(ms, 50*ms), func() {
+			w.wrong.every = 0
+			w.crash("a node in quarantine", suspect)
+		})
+	}
+}
