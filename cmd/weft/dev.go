@@ -57,7 +57,7 @@ func devCommand() *cobra.Command {
 			s := &config.Shape
 			for name, value := range map[string]*int{
 				"groups": &s.Groups, "replicas": &s.Replicas, "sequencers": &s.Sequencers,
-				"relays": &s.Relays, "gateways": &s.Gateways, "lanes": &s.Lanes, "history": &s.History, "port": &config.Port,
+				"relays": &s.Relays, "gateways": &s.Gateways, "lanes": &s.Lanes, "forerunners": &s.Forerunners, "history": &s.History, "port": &config.Port,
 			} {
 				if !flags.Changed(name) {
 					*value = 0
@@ -80,6 +80,7 @@ func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
 	flags.IntVar(&shape.Relays, "relays", shape.Relays, "relays, besides the one in each sequencer")
 	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "gateways")
 	flags.IntVar(&shape.Lanes, "lanes", shape.Lanes, "lanes, which predict the transactions of hot keys; without one, a gateway does that too")
+	flags.IntVar(&shape.Forerunners, "forerunners", shape.Forerunners, "forerunners, which run every entry ahead of its settlement; with fewer than two, other nodes do that too")
 	flags.IntVar(&shape.History, "history", shape.History, "history nodes, which keep blocks, receipts and logs from the genesis on")
 }
 

@@ -26,7 +26,7 @@ const initHelp = `Turn a list of machines into a cluster file, certificates and 
 
 MACHINES is a file, or - for standard input, with a line for each machine:
 
-  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [lane] [host] [history]
+  ADDRESS [zone=ZONE] [sequencer] [relay] [gateway] [lane] [forerunner] [host] [history]
 
 A machine with no role listed takes any. ROLE=WEIGHT gives it a larger or smaller
 share. Replicas never share a machine, and every role is spread over the zones. If no
@@ -57,6 +57,7 @@ func initCommand() *cobra.Command {
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
 	flags.Lookup("history").DefValue = "3, if there are that many machines"
+	flags.Lookup("forerunners").DefValue = "one in each zone, and 3 at least, if that many machines take them"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
 	portFlags(cmd, &ports)
@@ -92,6 +93,9 @@ func initCommand() *cobra.Command {
 			shape.History = fitting
 		} else if shape.History == 0 {
 			return errors.New(`--history 0: a network needs a history node, or a group can be lost with two of its three disks. "weft history drop" bounds what history keeps`)
+		}
+		if !flags.Changed("forerunners") {
+			shape.Forerunners = deploy.Forerunners(machines)
 		}
 		if file.Nodes, err = deploy.Place(machines, shape, ports); err != nil {
 			if !flags.Changed("sequencers") && strings.Contains(err.Error(), "for sequencer-") {
@@ -201,7 +205,7 @@ func readMachines(path string) ([]cluster.Machine, error) {
 
 func printLayout(machines []cluster.Machine, file *cluster.File, out string) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tLANES\tHOSTS\tHISTORY")
+	fmt.Fprintln(table, "MACHINE\tZONE\tSEQUENCERS\tRELAYS\tGATEWAYS\tLANES\tFORERUNNERS\tHOSTS\tHISTORY")
 	placed := deploy.ByMachine(file.Nodes)
 	for _, m := range machines {
 		count := map[cluster.Role]int{}

@@ -86,7 +86,7 @@ func nodeAddCommand() *cobra.Command {
 	}
 	var like cluster.Node
 	machine, share := placeFlags(cmd, &like)
-	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway, lane or history")
+	requiredFlag(cmd, (*string)(&like.Role), "role", "sequencer, relay, host, gateway, lane, forerunner or history")
 	cmd.Flags().Uint16Var((*uint16)(&like.Group), "group", 0, "a host's group")
 	// cluster.Node says what --archive gains, and why it is off.
 	cmd.Flags().BoolVar(&like.Archive, "archive", false, "make hosts keep their group's state at every block since the genesis")

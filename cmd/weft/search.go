@@ -114,7 +114,7 @@ func tableCommand() *cobra.Command {
 		return b.withGenerators(cmd, func(cmd *cobra.Command) error { return b.runTable(cmd, workloads) })
 	}
 	keepFlags(cmd, "dir", "cluster", "rpc", "rate", "duration", "seed", "senders", "contracts", "old-slots", "cache", "cold", "after-setup",
-		"uniswap", "json", "groups", "replicas", "sequencers", "relays", "gateways", "lanes", "rtt", "binary", "anvil", "trial", "precision", "max-rate",
+		"uniswap", "json", "groups", "replicas", "sequencers", "relays", "gateways", "lanes", "forerunners", "rtt", "binary", "anvil", "trial", "precision", "max-rate",
 		"generators", "listen", "state-checks", "patience", "sockets", "funder-key")
 	return cmd
 }

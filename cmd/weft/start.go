@@ -39,7 +39,7 @@ func (s *startFlags) check(cmd *cobra.Command) error {
 		return fmt.Errorf("--start is %q, and must be weft or anvil", s.what)
 	case s.what != "" && slices.ContainsFunc([]string{"rpc", "dir", "cluster"}, changed):
 		return errors.New("--start makes a network of its own, so it does not go with --rpc, --dir or --cluster")
-	case s.what != "weft" && slices.ContainsFunc([]string{"rtt", "groups", "replicas", "sequencers", "relays", "gateways", "lanes", "binary"}, changed):
+	case s.what != "weft" && slices.ContainsFunc([]string{"rtt", "groups", "replicas", "sequencers", "relays", "gateways", "lanes", "forerunners", "binary"}, changed):
 		return errors.New("--rtt, --binary and the numbers of nodes need --start weft; give them to weft dev for a network that you start yourself")
 	}
 	return s.Shape.Validate()

@@ -154,7 +154,7 @@ func (m *meter) report(txs, ownTxs int, r *Report) {
 	elapsed, before, after := m.elapsed, m.before, m.after
 	r.Machines = measureMachines(m.nodes, before, after)
 	counters := map[string]float64{} // of all roles, since a lane may be a node or part of a gateway
-	for _, role := range []cluster.Role{cluster.Gateway, cluster.Lane, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
+	for _, role := range []cluster.Role{cluster.Gateway, cluster.Lane, cluster.Forerunner, cluster.Sequencer, cluster.Relay, cluster.Host, cluster.History} {
 		u := Usage{Role: role, MemoryMiB: make([]int, len(m.memory)), Loops: map[string]float64{}, Counters: map[string]float64{}}
 		for i, node := range m.nodes {
 			if node.Role != role {

@@ -8,7 +8,6 @@ import (
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -42,11 +41,8 @@ func Answer(x *execute.Executor, codes cache.Codes, request *protocol.RerunReque
 		case x.Crash != nil:
 			run.State = protocol.RunSkipped
 		default:
-			for claim, hash := range work.Inputs {
-				if work.Entry.Claims[claim].Kind != entry.Code || !entry.IsCodeHash(hash) || missing[hash] {
-					continue
-				}
-				if _, isAtHand := library(hash); !isAtHand {
+			for _, hash := range library.Lacking(work) {
+				if !missing[hash] {
 					missing[hash], reply.Missing = true, append(reply.Missing, hash)
 				}
 			}

@@ -3,6 +3,7 @@
 package execute
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,6 +20,20 @@ import (
 // A Library returns the code with a hash that the log holds. It may block; if it
 // gives up, the run yields no outcome.
 type Library func(common.Hash) ([]byte, bool)
+
+// Lacking yields the address and the hash of each code among a work's inputs that neither the work nor the library has.
+func (l Library) Lacking(w *entry.Work) iter.Seq2[common.Address, common.Hash] {
+	return func(yield func(common.Address, common.Hash) bool) {
+		s := state{brought: w.Code, library: l}
+		for i, hash := range w.Inputs {
+			if c := &w.Entry.Claims[i]; c.Kind == entry.Code && entry.IsCodeHash(hash) {
+				if _, isAtHand := s.Code(c.Address, hash); !isAtHand && !yield(c.Address, hash) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // An Executor runs one entry at a time.
 type Executor struct {

@@ -35,7 +35,7 @@ const (
 )
 
 // NodeRoles are the roles that a node can have.
-var NodeRoles = []Role{Sequencer, Relay, Gateway, Lane, Host, History}
+var NodeRoles = []Role{Sequencer, Relay, Gateway, Lane, Forerunner, Host, History}
 
 // A Node is one process.
 type Node struct {

@@ -161,7 +161,7 @@ func (n Node) Validate() error {
 	case n.Name == string(Operator) || n.Name == "ca" || n.Name == "all" || n.Name == "leader":
 		return fmt.Errorf("node name %q is reserved", n.Name)
 	case !slices.Contains(NodeRoles, n.Role):
-		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway, lane or history", n.Name, n.Role)
+		return fmt.Errorf("node %s: role %q is not sequencer, relay, host, gateway, lane, forerunner or history", n.Name, n.Role)
 	case (n.Role == Gateway) != (n.RPC != ""):
 		return fmt.Errorf("node %s: gateways, and only they, have an rpc address", n.Name)
 	case n.Role == Sequencer && strings.Contains(n.Name, "."):

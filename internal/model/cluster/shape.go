@@ -17,10 +17,12 @@ type Shape struct {
 	Groups     int
 	Replicas   int // hosts in each group
 	History    int
+	// Forerunners counts only nodes of that role. See Forerunners.
+	Forerunners int
 }
 
 // Nodes returns nodes without addresses, named sequencer-0, relay-0, gateway-0, lane-0,
-// host-GROUP-REPLICA and history-0, in that order.
+// forerunner-0, host-GROUP-REPLICA and history-0, in that order.
 func (s Shape) Nodes() []Node {
 	var nodes []Node
 	add := func(role Role, count int) {
@@ -32,6 +34,7 @@ func (s Shape) Nodes() []Node {
 	add(Relay, s.Relays)
 	add(Gateway, s.Gateways)
 	add(Lane, s.Lanes)
+	add(Forerunner, s.Forerunners)
 	for g := range s.Groups {
 		for i := range s.Replicas {
 			nodes = append(nodes, Node{Name: fmt.Sprintf("%s-%d-%d", Host, g, i), Role: Host, Group: entry.Group(g)})
@@ -45,7 +48,7 @@ func (s Shape) Nodes() []Node {
 func (f *File) Shape() Shape {
 	s := Shape{
 		Sequencers: len(f.WithRole(Sequencer)), Relays: len(f.WithRole(Relay)), Gateways: len(f.WithRole(Gateway)),
-		Lanes: len(f.WithRole(Lane)), Groups: f.Groups, History: len(f.WithRole(History)),
+		Lanes: len(f.WithRole(Lane)), Forerunners: len(f.WithRole(Forerunner)), Groups: f.Groups, History: len(f.WithRole(History)),
 	}
 	for _, n := range f.WithRole(Host) {
 		if n.Group == f.FirstGroup() && !n.Archive {
@@ -65,7 +68,7 @@ func (f *File) FirstGroup() (g entry.Group) {
 
 // Validate rejects counts that make no network.
 func (s Shape) Validate() error {
-	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || min(s.Relays, s.Lanes, s.History) < 0 || s.Groups > math.MaxUint16 {
+	if min(s.Sequencers, s.Gateways, s.Groups, s.Replicas) < 1 || min(s.Relays, s.Lanes, s.Forerunners, s.History) < 0 || s.Groups > math.MaxUint16 {
 		return fmt.Errorf("cannot make a network of %v: it needs a sequencer, a gateway, and 1 to %d groups of at least one host", s, math.MaxUint16)
 	}
 	return nil
@@ -84,6 +87,9 @@ func (s Shape) String() string {
 	}
 	if s.Lanes != 0 {
 		text += ", " + count(s.Lanes, "lane")
+	}
+	if s.Forerunners != 0 {
+		text += ", " + count(s.Forerunners, "forerunner")
 	}
 	if s.History != 0 {
 		text += ", " + count(s.History, "history node")

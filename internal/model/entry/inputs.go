@@ -79,6 +79,11 @@ func (e *Entry) PackOutputs(values []common.Hash) (packed []byte) {
 	return packed
 }
 
+// AreAllWrites reports whether packed outputs tell all that an entry with these claims has written. They never have code.
+func (cs Claims) AreAllWrites(outputs []byte) bool {
+	return !slices.ContainsFunc(cs, func(c Claim) bool { return c.Write && (len(outputs) == 0 || c.Kind == Code) })
+}
+
 // Output returns what the entry left in a key, if packed says.
 func (e *Entry) Output(packed []byte, k *Key) (value common.Hash, ok bool) {
 	for i, output := range Unpack(packed, len(e.Claims)) {

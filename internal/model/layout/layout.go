@@ -169,7 +169,7 @@ func (l *Layout) cost(s *site, n cluster.Node) []float64 {
 		cost[0] = inZone
 	}
 	if n.Role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
-		busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Relay]
+		busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Forerunner] + s.nodes[cluster.Relay]
 		cost = slices.Insert(cost, 1, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
 	}
 	return cost

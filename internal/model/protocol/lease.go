@@ -18,7 +18,7 @@ const (
 )
 
 // ShareLease tells at once what is left of a relay's lease on its list of nodes. It is for a node that can't reach the leader.
-var ShareLease = rpc.Define[None, RosterLease](173, "ShareLease", sequencer, relay, host, history)
+var ShareLease = rpc.Define[None, RosterLease](173, "ShareLease", sequencer, relay, host, forerunner, history)
 
 // PassHead is Latest by way of a relay, which asks the leader once for many callers, and only after their calls have arrived.
 var PassHead = rpc.Define[None, PassedHead](174, "PassHead", host)

@@ -12,7 +12,7 @@ var (
 	// Move puts a step of a move in the log. Sending it again is safe. A sequencer may only send pages.
 	Move = rpc.Define[MoveRequest, MoveReply](20, "Move", sequencer, operator)
 	// Moves returns the placement and the moves under way, as of the call or later.
-	Moves = rpc.Define[MovesRequest, MovesReply](21, "Moves", sequencer, relay, host, gateway, lane, history, operator)
+	Moves = rpc.Define[MovesRequest, MovesReply](21, "Moves", sequencer, relay, host, gateway, lane, forerunner, history, operator)
 )
 
 // A MoveRequest begins a move, cancels it, or takes it one page further.

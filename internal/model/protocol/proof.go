@@ -12,7 +12,7 @@ var (
 	AskProof = rpc.Define[Testimony, Testimony](117, "AskProof", sequencer).ForAnyCertificate()
 	// ShowProof has a sequencer compare a proof with its log. Only the leader can find that they disagree; the others say
 	// rpc.NotLeader. It may come from a sequencer that the receiver's list of nodes is too old to name.
-	ShowProof = rpc.Define[Testimony, Ruling](118, "ShowProof", sequencer, relay, host, gateway, lane, history).ForAnyCertificate()
+	ShowProof = rpc.Define[Testimony, Ruling](118, "ShowProof", sequencer, relay, host, gateway, lane, forerunner, history).ForAnyCertificate()
 )
 
 // A Proof names a batch that a node has seen. Only saved batches leave a sequencer,

@@ -20,11 +20,12 @@ type None struct{}
 
 // Method ids: 1-29 sequencers, 30-59 relays, 60-89 hosts, 90-109 gateways, 110-129 any node, 130-139 history nodes, 150-159 forerunners.
 const (
-	sequencer = cluster.Sequencer
-	relay     = cluster.Relay
-	host      = cluster.Host
-	gateway   = cluster.Gateway
-	lane      = cluster.Lane
-	history   = cluster.History
-	operator  = cluster.Operator
+	sequencer  = cluster.Sequencer
+	relay      = cluster.Relay
+	host       = cluster.Host
+	gateway    = cluster.Gateway
+	lane       = cluster.Lane
+	forerunner = cluster.Forerunner
+	history    = cluster.History
+	operator   = cluster.Operator
 )

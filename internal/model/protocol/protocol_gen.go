@@ -6243,6 +6243,98 @@ func (z *Forerun) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ForerunnerHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Read"
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Read))
+	// string "Ran"
+	o = append(o, 0xa3, 0x52, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, z.Ran)
+	// string "Skipped"
+	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Skipped)
+	// string "Late"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.Late)
+	// string "Differences"
+	o = append(o, 0xab, 0x44, 0x69, 0x66, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Differences)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForerunnerHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Read":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read")
+					return
+				}
+				z.Read = entry.Position(zb0002)
+			}
+		case "Ran":
+			z.Ran, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ran")
+				return
+			}
+		case "Skipped":
+			z.Skipped, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		case "Late":
+			z.Late, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+		case "Differences":
+			z.Differences, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Differences")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForerunnerHealth) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GasDebt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6703,8 +6795,8 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
@@ -6714,9 +6806,13 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Life == 0 {
+	if z.Forerunner == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Life == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6873,6 +6969,19 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Forerunner"
+			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
+			if z.Forerunner == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Forerunner.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -7255,6 +7364,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Forerunner":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Forerunner = nil
+			} else {
+				if z.Forerunner == nil {
+					z.Forerunner = new(ForerunnerHealth)
+				}
+				bts, err = z.Forerunner.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
+					return
+				}
+			}
 		case "Life":
 			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -7492,6 +7618,12 @@ func (z *HealthReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lane.Msgsize()
+	}
+	s += 11
+	if z.Forerunner == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Forerunner.Msgsize()
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {

@@ -19,7 +19,7 @@ var (
 	// Follow returns a group's next entries, if the relay's log has the batch of the caller's Proof.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
-	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, history, operator).Batched()
+	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, forerunner, history, operator).Batched()
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, lane, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
@@ -38,7 +38,7 @@ var (
 	Sender = rpc.Define[SenderRequest, SenderReply](35, "Sender", gateway, lane, history, operator)
 	// Code returns code by its hash, or NotReady. Relays have all that an entry
 	// has witnessed, for ever; hosts answer too, for their own contracts.
-	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, host, gateway, lane, history, operator)
+	Code = rpc.Define[CodeRequest, CodeReply](36, "Code", sequencer, relay, host, gateway, lane, forerunner, history, operator)
 	// Restarts tells what the relay's own followers have said of their disks.
 	Restarts = rpc.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )

@@ -16,13 +16,13 @@ var (
 	// Upgrade is answered by the leader, once the log follows the rules. A refusal is rpc.Invalid.
 	Upgrade = rpc.Define[UpgradeRequest, Head](16, "Upgrade", operator)
 	// LatestRoster is answered by the leader, with a roster that has every change that was saved before the call.
-	LatestRoster = rpc.Define[None, Roster](107, "LatestRoster", relay, host, gateway, lane, history)
+	LatestRoster = rpc.Define[None, Roster](107, "LatestRoster", relay, host, gateway, lane, forerunner, history)
 	// WatchRoster returns what a node knows: at once if that is news to the
 	// caller, and otherwise in a few seconds. Nodes is left out unless it is newer.
 	// A host that does not know its log yet lists itself, and is refused if the node has it in another group.
 	// An operator who gives the serial number of its own certificate as OldestOperator has the node refuse all older ones.
 	// It is the only call that is left to a removed node, which finds out by it.
-	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, history, operator, cluster.Agent).ForAnyCertificate()
+	WatchRoster = rpc.Define[Roster, Roster](115, "WatchRoster", sequencer, relay, host, gateway, lane, forerunner, history, operator, cluster.Agent).ForAnyCertificate()
 )
 
 // A Roster is the list of nodes, as the log has it.

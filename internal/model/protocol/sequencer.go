@@ -24,7 +24,7 @@ var (
 	// NotLeader it may yet be applied. Sending it again is always safe.
 	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway, lane).Batched()
 	// Latest returns a head that a quorum confirmed after the call arrived.
-	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, lane, history, operator)
+	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, lane, forerunner, history, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = rpc.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
 	// Nonces reads senders' nonces from a state that holds all that was saved before the call.

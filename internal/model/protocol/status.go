@@ -66,6 +66,8 @@ type HealthReply struct {
 
 	Lane *LaneHealth // lanes, and gateways for their standby
 
+	Forerunner *ForerunnerHealth `msg:",omitempty"` // forerunners, and nodes that carry one
+
 	// Gateways only.
 	Life         uint64   `msg:",omitempty"` // drawn anew at each start
 	ReachesHosts bool     // one answered when it last asked
@@ -93,6 +95,15 @@ type LaneHealth struct {
 	SetAside     int    // transactions that can't run yet, such as those with an early nonce
 	Unfinished   int    // transactions that have run, and have no final outcome yet
 	QueuedMs     int64  // the wait in its queue
+}
+
+// A ForerunnerHealth is a forerunner's account of its work since its process began.
+type ForerunnerHealth struct {
+	Read        entry.Position // the last that it has read
+	Ran         uint64         // entries
+	Skipped     uint64         // entries that it could not run
+	Late        uint64         // entries that were settled before their turn
+	Differences uint64         // settlements that have differed from its own runs
 }
 
 // Misplaced says how the node's addresses differ from those under which it is listed, or nothing. The second release does not tell.

@@ -30,6 +30,20 @@ func HistoryNodes(machines []cluster.Machine) int {
 	return min(willing, mostHistoryNodes)
 }
 
+// leastForerunners leave two while one is down.
+const leastForerunners = 3
+
+// Forerunners returns how many forerunners suit the machines: one for each zone, and no two for one machine.
+func Forerunners(machines []cluster.Machine) int {
+	willing, zones := 0, map[string]bool{}
+	for _, m := range machines {
+		if m.Weights[cluster.Forerunner] > 0 {
+			willing, zones[m.Zone] = willing+1, true
+		}
+	}
+	return min(willing, max(len(zones), leastForerunners))
+}
+
 // Place gives each node of a shape its machine and ports.
 func Place(machines []cluster.Machine, shape cluster.Shape, ports layout.Ports) ([]cluster.Node, error) {
 	if err := shape.Validate(); err != nil {

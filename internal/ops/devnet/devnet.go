@@ -210,13 +210,14 @@ func isUnused(dir string, file *cluster.File) bool {
 
 func orElse(s, other cluster.Shape) cluster.Shape {
 	return cluster.Shape{
-		Sequencers: cmp.Or(s.Sequencers, other.Sequencers),
-		Relays:     cmp.Or(s.Relays, other.Relays),
-		Gateways:   cmp.Or(s.Gateways, other.Gateways),
-		Lanes:      cmp.Or(s.Lanes, other.Lanes),
-		Groups:     cmp.Or(s.Groups, other.Groups),
-		Replicas:   cmp.Or(s.Replicas, other.Replicas),
-		History:    cmp.Or(s.History, other.History, DefaultShape.History),
+		Sequencers:  cmp.Or(s.Sequencers, other.Sequencers),
+		Relays:      cmp.Or(s.Relays, other.Relays),
+		Gateways:    cmp.Or(s.Gateways, other.Gateways),
+		Lanes:       cmp.Or(s.Lanes, other.Lanes),
+		Forerunners: cmp.Or(s.Forerunners, other.Forerunners),
+		Groups:      cmp.Or(s.Groups, other.Groups),
+		Replicas:    cmp.Or(s.Replicas, other.Replicas),
+		History:     cmp.Or(s.History, other.History, DefaultShape.History),
 	}
 }
 
@@ -228,7 +229,7 @@ func (n *Network) Overruled(want cluster.Shape) bool {
 	return wanted != have
 }
 
-// reshape changes the numbers of gateways, lanes, relays and history nodes.
+// reshape changes the numbers of gateways, lanes, forerunners, relays and history nodes.
 // Once "weft node" has made a change the list is the log's, and stays as it is: nodes refuse another list under the same version.
 func reshape(file *cluster.File, want cluster.Shape) error {
 	have := file.Shape()
@@ -244,7 +245,7 @@ func reshape(file *cluster.File, want cluster.Shape) error {
 	case want.Replicas != have.Replicas:
 		return fmt.Errorf("has %d hosts in a group, not %d", have.Replicas, want.Replicas)
 	}
-	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, Lanes: want.Lanes}.Nodes()
+	nodes := cluster.Shape{Relays: want.Relays, Gateways: want.Gateways, Lanes: want.Lanes, Forerunners: want.Forerunners}.Nodes()
 	for i, n := range nodes {
 		if old, err := file.Node(n.Name); err == nil {
 			nodes[i] = old

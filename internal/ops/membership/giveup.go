@@ -42,7 +42,7 @@ func GiveUp(ctx context.Context, over sockets.Network, path string, names []stri
 	sequencers := network.WithRole(cluster.Sequencer)
 	answers := health.AskAll(sequencers, protocol.Health, &protocol.None{})
 	for _, name := range names {
-		if m := network.Member(name); m == nil || m.Role == cluster.Gateway || m.Role == cluster.Lane {
+		if m := network.Member(name); m == nil || m.Role == cluster.Gateway || m.Role == cluster.Lane || m.Role == cluster.Forerunner {
 			return fmt.Errorf("the network of %s has no sequencer %q, and no such node that keeps data", path, name)
 		} else if answers[name] != nil {
 			return fmt.Errorf("%s is running, so it is not gone: nothing was changed", name)

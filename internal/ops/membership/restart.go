@@ -69,7 +69,7 @@ func describeOutage(m cluster.Machine, nodes []cluster.Node) string {
 		if n.Role == cluster.Sequencer {
 			return elsewhere[set] > all[set]/2
 		}
-		return elsewhere[set] > 0 || n.Role == cluster.Relay || n.Role == cluster.Lane
+		return elsewhere[set] > 0 || n.Role == cluster.Relay || n.Role == cluster.Lane || n.Role == cluster.Forerunner
 	})
 	if len(needed) == 0 {
 		return ""

@@ -12,6 +12,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/forerunner"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
@@ -27,15 +28,16 @@ import (
 const rerunCodeBytes = 64 << 20
 
 var byName = map[cluster.Role]node.Role{
-	cluster.Gateway:   gateway.Run,
-	cluster.Lane:      lane.Run,
-	cluster.Sequencer: sequencer.Run,
-	cluster.Relay:     relay.Run,
-	cluster.History:   history.Run,
-	cluster.Host:      host.Run,
+	cluster.Gateway:    gateway.Run,
+	cluster.Lane:       lane.Run,
+	cluster.Forerunner: forerunner.Run,
+	cluster.Sequencer:  sequencer.Run,
+	cluster.Relay:      relay.Run,
+	cluster.History:    history.Run,
+	cluster.Host:       host.Run,
 }
 
-// Gateways and lanes store nothing but their labels.
+// Gateways, lanes and forerunners store nothing but their labels.
 var inspectors = map[cluster.Role]func(*node.Env) error{
 	cluster.Sequencer: sequencer.Inspect,
 	cluster.Relay:     relay.Inspect,
@@ -80,6 +82,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	if env.Self.Role == cluster.Sequencer {
 		go watchOnlyGroup(ctx, env)
 	}
+	go forerunner.Carry(ctx, env)
 	return byName[env.Self.Role](ctx, env)
 }
 

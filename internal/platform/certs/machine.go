@@ -26,7 +26,7 @@ func MachineFiles(machine string) []string { return Files(machinePair(machine)) 
 // MachineMaySign reports whether a certificate that a machine has signed may have the role. Name constraints do not cover roles,
 // and operators and sequencers are believed even where they are on no list. A history node waits for its Grant, which has the secret of checkpoints.
 func MachineMaySign(role cluster.Role) bool {
-	return slices.Contains([]cluster.Role{cluster.Agent, cluster.Host, cluster.Relay, cluster.Gateway, cluster.Lane}, role)
+	return slices.Contains([]cluster.Role{cluster.Agent, cluster.Host, cluster.Relay, cluster.Gateway, cluster.Lane, cluster.Forerunner}, role)
 }
 
 // MakeMachines fills dir with whatever it lacks of the machines' certificates.

@@ -74,7 +74,7 @@ func (s *survey) report() *Report {
 	s.judgeProgress(r)
 	s.judgeWaits(r)
 	s.judgeSpeeds(r)
-	r.Lanes, r.Waits = s.lanes(), s.waits()
+	r.Lanes, r.Forerunners, r.Waits = s.lanes(), s.forerunners(), s.waits()
 	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)

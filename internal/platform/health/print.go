@@ -39,6 +39,7 @@ func (r *Report) Print(w io.Writer, limit int) {
 	}
 
 	r.printLanes(table)
+	r.printForerunners(table)
 	r.printWaits(table)
 	r.Versions.print(table)
 

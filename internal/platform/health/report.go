@@ -43,6 +43,8 @@ type Report struct {
 	Waits    []Wait   `json:"waits"`   // the commonest first
 	Lanes    []Lane   `json:"lanes"`
 
+	Forerunners []Forerunner `json:"forerunners"`
+
 	Progress Progress `json:"progress"`
 	Versions Versions `json:"versions"`
 

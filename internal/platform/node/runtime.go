@@ -29,12 +29,13 @@ const (
 
 // mostGarbageBytes bounds the memory that a role spends on collecting less often.
 var mostGarbageBytes = map[cluster.Role]float64{
-	cluster.Sequencer: 512 << 20,
-	cluster.Relay:     256 << 20,
-	cluster.Host:      384 << 20,
-	cluster.History:   512 << 20,
-	cluster.Gateway:   768 << 20,
-	cluster.Lane:      768 << 20,
+	cluster.Sequencer:  512 << 20,
+	cluster.Relay:      256 << 20,
+	cluster.Host:       384 << 20,
+	cluster.History:    512 << 20,
+	cluster.Gateway:    768 << 20,
+	cluster.Lane:       768 << 20,
+	cluster.Forerunner: 768 << 20,
 }
 
 // memoryGoalBytes is what a role tries to keep Go's memory within, by collecting more often as it gets near.

@@ -179,7 +179,10 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 		d.reordered[d.relays[i]] = slices.Concat(d.relays[:i], d.relays[i+1:], d.relays[i:i+1])
 	}
 	d.history = prefer(d.roles[cluster.History], spread, zone)
-	d.forerunners = prefer(d.roles[cluster.Forerunner], spread, zone)
+	for _, node := range cluster.Forerunners(nodes) {
+		d.forerunners = append(d.forerunners, d.byName[node.Name])
+	}
+	d.forerunners = prefer(d.forerunners, spread, zone)
 	n.previous.Store(old)
 	n.directory.Store(d)
 	for name, m := range old.byName {
@@ -259,7 +262,7 @@ func (n *Network) WasRemovedSince(g entry.Group, p entry.Position) bool {
 // The last known leader comes last, so that its work does not grow with the network.
 func (n *Network) Relays() []*Member { return n.directory.Load().relaysEndingIn(n.lastLeader.Load()) }
 
-// Forerunners returns the nodes that answer protocol.Runs, those of this node's zone first. There may be none. None is a gateway or a lane.
+// Forerunners returns the nodes that answer protocol.Runs, those of this node's zone first. See cluster.Forerunners.
 func (n *Network) Forerunners() []*Member { return n.directory.Load().forerunners }
 
 // RelaysByRole divides Relays in two.

@@ -18,6 +18,7 @@ function showReport(report) {
   showMap(report.groups.filter(g => g.state !== 'removed'));
   showWaiting(report);
   showLanes(report.lanes ?? []);
+  showForerunners(report.forerunners ?? []);
   showRebuilds([...report.nodes, ...report.groups.flatMap(g => g.hosts)]);
   showMoves(report.moves ?? []);
   fill('nodes', report.nodes.map(n => pill(n.state, n.name + (n.name === report.leader ? ' · leads' : ''), n.why ?? n.state)));
@@ -93,6 +94,11 @@ function showLanes(lanes) {
     row(lane.node, dim(lane.named ? `term ${lane.term}` : 'standby'), bar(lane.busy, lane.busy >= 0.9 ? 'degraded' : 'ok'), el('span.count', {}, `${number(100 * lane.busy)}%`)),
     lane.named && note(`${number(lane.queued)} queued (${number(lane.queuedMs)} ms), ${number(lane.setAside)} set aside, ${number(lane.unfinished)} unfinished`),
   ]));
+}
+
+function showForerunners(forerunners) {
+  fill('forerunners', forerunners.length === 0 ? note('No forerunner answers.') : forerunners.map(f =>
+    row(f.node, dim(`${number(f.skipped)} skipped, ${number(f.late)} late`), el('span.end'), el('span.count', {}, number(f.ran)))));
 }
 
 function showRebuilds(nodes) {

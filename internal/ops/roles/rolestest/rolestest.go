@@ -18,6 +18,7 @@ func Start(t testing.TB, shape cluster.Shape) *nodetest.Cluster {
 	envs := c.StartAll(cluster.Sequencer, roles.Run)
 	envs = append(envs, c.StartAll(cluster.Relay, roles.Run)...)
 	envs = append(envs, c.StartAll(cluster.Host, roles.Run)...)
+	envs = append(envs, c.StartAll(cluster.Forerunner, roles.Run)...)
 	envs = append(envs, c.StartAll(cluster.Lane, roles.Run)...)
 	envs = append(envs, c.StartAll(cluster.Gateway, roles.Run)...)
 	envs = append(envs, c.StartAll(cluster.History, roles.Run)...)
