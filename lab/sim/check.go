@@ -25,6 +25,7 @@ type history struct {
 	outcomes    map[entry.Position]*entry.Outcome
 	submissions []*submission
 	told        []fact // every witness and every read
+	foreruns    []toldRun
 }
 
 // A fact is somebody's word that a key had a value at a position.
@@ -54,6 +55,7 @@ func (w *world) check() {
 	w.checkAnswers(positions)
 	w.checkLogIndices()
 	w.checkDeployments()
+	w.checkForerunners()
 	for _, s := range w.log.settled {
 		if o := w.history.outcomes[s.Position]; s.GasUsed != o.GasUsed || !o.Checksums().Match(&s) {
 			failf("P1: the log notes %+v, but the outcome is %+v", s, o)

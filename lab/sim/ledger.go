@@ -18,6 +18,7 @@ import (
 type ledger struct {
 	proposals  [][]byte
 	batches    [][]byte
+	packed     []*entry.PackedBatch
 	entries    []*entry.Entry // entries[0] is position 1
 	settled    []entry.Settlement
 	notes      map[entry.Position]note // those of settled that are not lost
@@ -60,6 +61,7 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 	w.fingerprint.Write(encoded)
 	l.proposals, l.batches = append(l.proposals, proposal), append(l.batches, encoded)
 	l.entries, l.settled = append(l.entries, b.Entries...), append(l.settled, b.Settled...)
+	l.packed = append(l.packed, b.Pack())
 	l.measureChains(b)
 	for _, s := range b.Settled {
 		if s.Verdict != entry.Void {

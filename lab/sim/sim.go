@@ -1,7 +1,7 @@
 // Package sim runs a whole network in one thread, on a fake clock, network and
 // disk, so that a seed replays a run exactly.
 //
-// The cores are the real ones: txpool, serial, finish, consensus, raftlog, order, schedule,
+// The cores are the real ones: txpool, serial, finish, ahead, consensus, raftlog, order, schedule,
 // execute, evm, dryrun and store. What drives them with goroutines and sockets in production
 // is replaced here; docs/testing.md says what that leaves out.
 //
@@ -102,13 +102,14 @@ type world struct {
 	penalty        int           // as in serial.Config
 	laneLoops      int
 
-	nodes      []*node // all that can fail
-	sequencers []*sequencer
-	groups     [][]*host
-	gateways   []*gateway
-	predictors []*predictor // the gateways, and then the lane nodes
-	clients    clients
-	executors  []*execute.Executor // idle ones
+	nodes       []*node // all that can fail
+	sequencers  []*sequencer
+	groups      [][]*host
+	gateways    []*gateway
+	predictors  []*predictor // the gateways, and then the lane nodes
+	forerunners []*forerunner
+	clients     clients
+	executors   []*execute.Executor // idle ones
 	// The executors share no traces with other seeds, since whether a run can be recorded depends on what has been compiled.
 	traces *compiled.Cache
 
@@ -154,6 +155,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	for i := range pick(w, []int{0, 0, 1, 2}) {
 		w.newPredictor(fmt.Sprint("lane-", i))
+	}
+	for range pick(w, []int{0, 1, 2, 2, 3, 3}) {
+		w.newForerunner()
 	}
 	return w
 }
