@@ -106,7 +106,8 @@ func (f *Forerunner) Take(b *Batch) {
 	f.last = b.head
 	f.Counts.Read += uint64(len(b.nodes))
 	f.window.add(b.nodes, f.clock.Now())
-	f.graph.add(b.nodes, f.window, f.clock.Now())
+	f.graph.now.Store(int64(f.clock.Now()))
+	f.graph.add(b.nodes, f.window)
 	for i := range b.settled {
 		if n := f.window.get(b.settled[i].Position); n != nil {
 			f.settle(n, &b.settled[i])
@@ -141,6 +142,7 @@ func (f *Forerunner) compare(n *node, s *entry.Settlement) {
 // Flush starts workers and answers questions, and returns when the next step is due.
 func (f *Forerunner) Flush() time.Duration {
 	now := f.clock.Now()
+	f.graph.now.Store(int64(now))
 	f.collect()
 	if since, waits := f.graph.longestWait(); waits && now-since > mostWait {
 		f.Counts.Overloads++
@@ -151,7 +153,7 @@ func (f *Forerunner) Flush() time.Duration {
 			f.graph.giveUp(n)
 		}
 	}
-	for _, isHeavy := range f.graph.hire(now) {
+	for _, isHeavy := range f.graph.hire() {
 		f.world.Execute(newWorker(f.graph, f.config.Codes, isHeavy))
 	}
 	return min(f.questions.answer(f.window, now), f.window.dueAt(keepFor))

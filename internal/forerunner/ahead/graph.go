@@ -2,6 +2,7 @@ package ahead
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -27,13 +28,13 @@ const (
 // Heavy entries have a queue and a quarter of the cores to themselves. So they delay only each other, and the entries that follow them.
 type graph struct {
 	cores int
+	now   atomic.Int64 // the time of the loop's last step
 
 	mu sync.Mutex
 	// Entries that others have released go ahead of those that have just been read: more is likely to wait for them.
 	// A queue may also hold entries that have been settled meanwhile.
 	released, read, heavy step.FIFO[*node]
-	readyGas              uint64        // of the ready entries in released and read
-	now                   time.Duration // of the loop's last step
+	readyGas              uint64 // of the ready entries in released and read
 
 	lightWorkers, heavyWorkers int
 	// freeWorkers are the light ones that will soon take what is ready: they are not following a chain, and their runs are quick.
@@ -47,13 +48,12 @@ type graph struct {
 func newGraph(cores int) *graph { return &graph{cores: cores} }
 
 // add links a batch's entries to their writers.
-func (g *graph) add(nodes []node, earlier *window, now time.Duration) {
+func (g *graph) add(nodes []node, earlier *window) {
 	const perTurn = 32 // so that workers never wait long for the lock
 	for len(nodes) > 0 {
 		turn := nodes[:min(perTurn, len(nodes))]
 		nodes = nodes[len(turn):]
 		g.mu.Lock()
-		g.now = now
 		for i := range turn {
 			g.link(&turn[i], earlier)
 		}
@@ -88,7 +88,7 @@ func (g *graph) link(n *node, earlier *window) {
 }
 
 func (g *graph) push(light *step.FIFO[*node], n *node) {
-	n.stage, n.job.readyAt = ready, g.now
+	n.stage, n.job.readyAt = ready, time.Duration(g.now.Load())
 	if n.job.isHeavy {
 		g.heavy.Push(n)
 	} else {
@@ -251,11 +251,11 @@ func (g *graph) lacking() (light, heavy int) {
 }
 
 // hire returns, for each worker that the caller must start, whether it is for heavy entries.
-func (g *graph) hire(now time.Duration) (isHeavy []bool) {
+func (g *graph) hire() (isHeavy []bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	light, heavy := g.lacking()
-	g.now, g.lightWorkers, g.freeWorkers, g.heavyWorkers = now, g.lightWorkers+light, g.freeWorkers+light, g.heavyWorkers+heavy
+	g.lightWorkers, g.freeWorkers, g.heavyWorkers = g.lightWorkers+light, g.freeWorkers+light, g.heavyWorkers+heavy
 	for i := range light + heavy {
 		isHeavy = append(isHeavy, i >= light)
 	}

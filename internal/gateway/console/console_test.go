@@ -140,7 +140,7 @@ func TestTheDemoInABrowser(t *testing.T) {
 
 func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	b := newBrowser(t)
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Lanes: 1, Groups: 400})
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, Lanes: 1, Forerunners: 1, Groups: 400})
 	for _, n := range c.File.Nodes {
 		c.Start(n.Name, func(ctx context.Context, env *node.Env) error {
 			protocol.Moves.Handle(env.Server, func(context.Context, *protocol.MovesRequest) (*protocol.MovesReply, error) {
@@ -152,6 +152,8 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 					reply.States, reply.Backlog = map[string]int{"credit": 1200}, 300
 				case cluster.Lane:
 					reply.Lane = &protocol.LaneHealth{Named: true, Term: 7, BusyPermille: 950, Queued: 64}
+				case cluster.Forerunner:
+					reply.Forerunner = &protocol.ForerunnerHealth{Ran: 5000, Skipped: 12, Late: 3}
 				}
 			})
 			if env.SetReady(); n.Group == 321 {
@@ -169,6 +171,7 @@ func TestFourHundredGroupsFitOnAScreen(t *testing.T) {
 	b.until("document.querySelectorAll('.cell.ok').length === 399")
 	b.until("document.getElementById('map').offsetHeight < 600 && [...document.querySelectorAll('.cell')].every(cell => cell.scrollWidth <= cell.clientWidth)")
 	b.sees("#lanes", "lane-0", "term 7", "95%", "64 queued")
+	b.sees("#forerunners", "forerunner-0", "5,000", "12 skipped, 3 late")
 	b.sees("#waiting", "credit from a lane", "1,200", "300 have waited")
 	b.sees("#moves", "group 9", "copying from group 6")
 	b.sees("#rebuilds", "host-321-0", "42%", "copying from a peer")

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -64,6 +65,28 @@ func TestHistoryGoesWhereItDisturbsLeast(t *testing.T) {
 		}
 		if len(got) != len(strings.Fields(want)) || slices.ContainsFunc(got, func(m string) bool { return !strings.Contains(want, m) }) {
 			t.Errorf("%q has history on %v, %v; want %s", list, got, err, want)
+		}
+	}
+}
+
+func TestEachZoneGetsAForerunnerOnAMachineThatTakesOne(t *testing.T) {
+	for list, want := range map[string]int{
+		"a1 zone=a\na2 zone=a\nb1 zone=b\nb2 zone=b\nc1 zone=c\nd1 zone=d": 4,
+		"a\nb\nc\nd\ne":            3,
+		"a\nb host":                1,
+		"a sequencer gateway host": 0,
+	} {
+		machines, err := ParseMachines(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, err := place(list, cluster.Shape{Sequencers: 1, Gateways: 1, Groups: 1, Replicas: 1, Forerunners: Forerunners(machines)})
+		apart := map[string]bool{}
+		for _, n := range file.WithRole(cluster.Forerunner) {
+			apart[cmp.Or(n.Zone, n.Machine())] = true
+		}
+		if err != nil || len(apart) != want || file.Shape().Forerunners != want {
+			t.Errorf("%q has the forerunners %v (%v), want %d apart", list, file.WithRole(cluster.Forerunner), err, want)
 		}
 	}
 }

@@ -315,6 +315,18 @@ func TestLanesComeAndGoUnderLoad(t *testing.T) {
 	}
 }
 
+func TestForerunnersComeAndGoUnderLoad(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Forerunners: 1, Groups: 2, Replicas: 1})
+	o.underLoad(func() {
+		o.replace("forerunner-0", "forerunner-1")
+		o.must(o.Remove(o.ctx, "forerunner-1", false)) // the last may go too
+		o.must(o.Add(o.ctx, []cluster.Node{{Name: "forerunner-2", Role: cluster.Forerunner}}, "", true))
+	})
+	if all := o.File.WithRole(cluster.Forerunner); len(all) != 1 || all[0].Name != "forerunner-2" {
+		t.Errorf("the forerunners are %v", all)
+	}
+}
+
 func TestAnAddedNodesPortsStayReservedWhileItIsDown(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
 	o.must(o.Add(o.ctx, []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}, "", true))

@@ -1,0 +1,109 @@
+package roles_test
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
+)
+
+// payOnce sends a payment, and returns its position.
+func payOnce(t *testing.T, c *nodetest.Cluster, network *peers.Network, nonce uint64) entry.Position {
+	client, err := clocktest.DialRPC(c.File.URLs()[0])
+	must(t, err)
+	defer client.Close()
+	raw, err := types.MustSignNewTx(cluster.DevKeys()[0], types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)),
+		&types.LegacyTx{Nonce: nonce, To: &common.Address{1}, Gas: 21_000, Value: common.Big1}).MarshalBinary()
+	must(t, err)
+	must(t, client.Call(nil, "eth_sendRawTransactionSync", hexutil.Bytes(raw)))
+	head, err := network.Latest(t.Context())
+	must(t, err)
+	return head.Position
+}
+
+func runAt(t *testing.T, m *peers.Member, p entry.Position) protocol.Forerun {
+	reply, err := protocol.Runs.Call(t.Context(), m.Peer, &protocol.RunsRequest{Wanted: []protocol.WantedRun{{Position: p}}})
+	must(t, err)
+	return reply.Runs[0]
+}
+
+func TestEveryForerunnerFollowsTheLogAsANodeOrCarried(t *testing.T) {
+	if clocktest.Run(t, TestEveryForerunnerFollowsTheLogAsANodeOrCarried) {
+		return
+	}
+	for shape, want := range map[cluster.Shape][]string{
+		{Gateways: 1, History: 1}:                            {"history-0", "sequencer-0"},
+		{Gateways: 1, History: 1, Relays: 1, Forerunners: 1}: {"forerunner-0", "relay-0"},
+	} {
+		c := rolestest.Start(t, shape)
+		network := c.Dial(certs.Operator)
+		time.Sleep(time.Second)
+		var last entry.Position
+		for nonce := range uint64(20) {
+			last = payOnce(t, c, network, nonce)
+		}
+		time.Sleep(time.Second)
+		var names []string
+		for _, m := range network.Members() {
+			health, err := protocol.Health.Call(t.Context(), m.Peer, new(protocol.None))
+			must(t, err)
+			f := health.Forerunner
+			if f == nil {
+				continue
+			}
+			if names = append(names, m.Name); f.Read != last || f.Ran == 0 || f.Ran+f.Late != uint64(last) || f.Differences > 0 {
+				t.Errorf("of %d entries, %s says %+v", last, m.Name, f)
+			}
+			if run := runAt(t, m, last); run.State == protocol.RunPending {
+				t.Errorf("%s has no news of position %d", m.Name, last)
+			}
+		}
+		if slices.Sort(names); !slices.Equal(names, want) {
+			t.Errorf("with %v, the forerunners are %v, want %v", shape, names, want)
+		}
+		for _, n := range c.File.Nodes {
+			c.Stop(n.Name)
+		}
+	}
+}
+
+func TestAForerunnerOutlastsItsRelayAndSaysWhatCameBeforeItsStart(t *testing.T) {
+	if clocktest.Run(t, TestAForerunnerOutlastsItsRelayAndSaysWhatCameBeforeItsStart) {
+		return
+	}
+	c := rolestest.Start(t, cluster.Shape{Gateways: 1, Relays: 1, Forerunners: 2})
+	network := c.Dial(certs.Operator)
+	restarted, steady := network.Member("forerunner-0"), network.Member("forerunner-1")
+	c.Stop(restarted.Name)
+	c.Stop("relay-0")
+	early := payOnce(t, c, network, 0)
+	time.Sleep(time.Second)
+	for env := c.Start(restarted.Name, roles.Run); env.NotReady() != ""; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if run := runAt(t, restarted, early); run.State != protocol.RunBeforeStart {
+		t.Errorf("of an entry from before its start, it says %+v", run)
+	}
+	if run := runAt(t, steady, early); run.State == protocol.RunPending {
+		t.Error("without its relay, the other has not read that entry")
+	}
+	_, err := protocol.Runs.Call(t.Context(), steady.Peer, &protocol.RunsRequest{Wanted: make([]protocol.WantedRun, protocol.MostRuns+1)})
+	if rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("too large a request gets %v", err)
+	}
+}
