@@ -6,7 +6,8 @@ import "slices"
 const leastForerunners = 2
 
 // carriers are the roles whose nodes may carry a forerunner, the best first. They read the whole log anyway, and finish no entries.
-var carriers = []Role{Relay, History, Sequencer}
+// History comes last, because its process gives way to all others on its machine.
+var carriers = []Role{Relay, Sequencer, History}
 
 // MayCarryForerunner reports whether Forerunners can list a node of another role than Forerunner.
 func MayCarryForerunner(role Role) bool { return slices.Contains(carriers, role) }

@@ -13,9 +13,9 @@ func TestOtherNodesCarryAForerunnerUntilThereAreTwo(t *testing.T) {
 	}{
 		{Shape{Sequencers: 3, Relays: 3, Forerunners: 3}, "", "forerunner-0 forerunner-1 forerunner-2"},
 		{Shape{Sequencers: 3, Relays: 3, History: 1, Forerunners: 1}, "", "forerunner-0 relay-2"},
-		{Shape{Sequencers: 3, Gateways: 1, Lanes: 1, Groups: 1, Replicas: 1, History: 1}, "", "history-0 sequencer-2"},
-		{Shape{Sequencers: 3, History: 1}, "history-0 sequencer-2", "history-0 sequencer-1"},
-		{Shape{Sequencers: 1, History: 1}, "history-0 sequencer-0", "history-0 sequencer-0"},
+		{Shape{Sequencers: 3, Gateways: 1, Lanes: 1, Groups: 1, Replicas: 1, History: 1}, "", "sequencer-2 sequencer-1"},
+		{Shape{Sequencers: 3, Relays: 1}, "relay-0 sequencer-2", "relay-0 sequencer-1"},
+		{Shape{Sequencers: 1, History: 1}, "history-0 sequencer-0", "sequencer-0 history-0"},
 		{Shape{Sequencers: 1, Gateways: 1}, "", "sequencer-0"},
 	} {
 		nodes := c.shape.Nodes()
