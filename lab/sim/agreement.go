@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
@@ -40,6 +38,8 @@ func roleOf(n *node) cluster.Role {
 		return cluster.Sequencer
 	case *host:
 		return cluster.Host
+	case *forerunner:
+		return cluster.Forerunner
 	case *predictor:
 		if r.gateway != nil {
 			return cluster.Gateway
@@ -50,7 +50,11 @@ func roleOf(n *node) cluster.Role {
 
 func (n *node) Roster() *agreement.Roster {
 	if n.roster == nil {
-		n.roster = agreement.NewRoster(n.name, n.w.listNodes(), nil)
+		var forerunners []string
+		for i := range n.w.forerunners { // each node begins with another
+			forerunners = append(forerunners, n.w.forerunners[(i+slices.Index(n.w.nodes, n))%len(n.w.forerunners)].name)
+		}
+		n.roster = agreement.NewRoster(n.name, n.w.listNodes(), forerunners)
 	}
 	return n.roster
 }
@@ -93,7 +97,7 @@ func (n *node) spoilRun(e *entry.Entry, r *evm.Result) {
 	written := slices.IndexFunc(r.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Storage && a.After != a.Before })
 	switch kind := e.Position / n.w.wrong.every % 4; {
 	case kind < 2 && written >= 0:
-		r.Accesses[written].After[31] += 2
+		r.Accesses[written].After[31] ^= 8 // which no forerunner does
 	case kind == 2:
 		r.Aborted = true
 	default:
@@ -116,28 +120,10 @@ func (w *world) spoilAnswer(o *entry.Outcome) {
 
 var errNoAnswer = errors.New("the connection has broken")
 
-// rerunCodes is the cache.Codes of a node that has none for other ends.
-type rerunCodes map[common.Hash][]byte
-
-func (c rerunCodes) Get(hash common.Hash) (code []byte, ok bool) {
-	code, ok = c[hash]
-	return code, ok
-}
-
-func (c rerunCodes) Add(hash common.Hash, code []byte) (evicted bool) {
-	c[hash] = code
-	return false
-}
-
-// Rerun sends the request's bytes, as far as the wire has them.
-func (o remote) Rerun(name string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
-	to := o.w.nodeNamed(name)
-	encoded, err := request.MarshalMsg(nil)
-	must(err)
-	fallible(o, func() (*protocol.RerunReply, error) {
-		reply, s := call(o.node, to, time.Second, func(reply func(*protocol.RerunReply, status)) {
-			to.spawn(func() { reply(to.answerRerun(encoded), answered) })
-		})
+// callOnce gives up on a node as a connection does.
+func callOnce[T any](o remote, to *node, serve func(reply func(*T, status)), done func(*T, error)) {
+	fallible(o, func() (*T, error) {
+		reply, s := call(o.node, to, time.Second, serve)
 		if s != answered {
 			return nil, errNoAnswer
 		}
@@ -145,11 +131,21 @@ func (o remote) Rerun(name string, request *protocol.RerunRequest, done func(*pr
 	}, done)
 }
 
+// Rerun sends the request's bytes, so that the other node has only what the wire has.
+func (o remote) Rerun(name string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	to := o.w.nodeNamed(name)
+	encoded, err := request.MarshalMsg(nil)
+	must(err)
+	callOnce(o, to, func(reply func(*protocol.RerunReply, status)) {
+		to.spawn(func() { reply(to.answerRerun(encoded), answered) })
+	}, done)
+}
+
 func (n *node) answerRerun(encoded []byte) (reply *protocol.RerunReply) {
 	request := new(protocol.RerunRequest)
 	must(rpc.Decode(encoded, request))
 	if n.rerunCodes == nil {
-		n.rerunCodes = rerunCodes{}
+		n.rerunCodes = codeMap{}
 	}
 	var gas uint64
 	var err error
@@ -161,14 +157,15 @@ func (n *node) answerRerun(encoded []byte) (reply *protocol.RerunReply) {
 	return reply
 }
 
-func (o remote) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
-	panic("there is no forerunner")
+func (o remote) Runs(name string, request *protocol.RunsRequest, done func(*protocol.RunsReply, error)) {
+	to := o.w.nodeNamed(name)
+	callOnce(o, to, func(reply func(*protocol.RunsReply, status)) { to.role.(*forerunner).runs(request, reply) }, done)
 }
 
 // Object has a gateway or a lane stopped and mended, half of the time. Otherwise the node goes on, as one that is spared does.
 func (o remote) Object(objection *protocol.Objection) {
 	w, suspect := o.w, o.w.nodeNamed(objection.Suspect)
-	if suspect.Roster().Self.Machine != w.wrong.machine {
+	if f, _ := suspect.role.(*forerunner); suspect.Roster().Self.Machine != w.wrong.machine && (f == nil || !f.hasEverErred) {
 		failf("%v objects to %v, which has computed nothing wrongly: %+v", o, suspect, objection)
 	}
 	w.mark(fmt.Sprint("finisher objects to a ", roleOf(suspect)), o, suspect, objection.Position)

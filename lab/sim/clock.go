@@ -81,7 +81,7 @@ type node struct {
 	leader     int           // the index of the sequencer that it asks first
 	health     health
 	roster     *agreement.Roster
-	rerunCodes rerunCodes
+	rerunCodes codeMap
 
 	// connects is set if its messages are never repeated without its knowledge, and in most seeds keep their order.
 	connects    bool

@@ -133,7 +133,7 @@ func (f *Finisher) takePage(page *protocol.EntriesReply) {
 			continue
 		}
 		delete(f.wanted, e.Position)
-		if l.isSettled = note != nil; l.isSettled && !l.mustRun && areAllWrites(note.Outputs, e.Claims) {
+		if l.isSettled = note != nil; l.isSettled && !l.mustRun && e.Claims.AreAllWrites(note.Outputs) {
 			f.learnLoan(l, effectsOf(note.Verdict, note.Outputs, e.Claims))
 		} else {
 			a := f.link(l, e, note)
@@ -141,11 +141,6 @@ func (f *Finisher) takePage(page *protocol.EntriesReply) {
 			f.fetchAll(f.lackingCode(a), func() { f.graph.add(a) })
 		}
 	}
-}
-
-// areAllWrites reports whether packed outputs tell all that an entry has written. They never have code.
-func areAllWrites(outputs []byte, claims entry.Claims) bool {
-	return !slices.ContainsFunc(claims, func(c entry.Claim) bool { return c.Write && (len(outputs) == 0 || c.Kind == entry.Code) })
 }
 
 // link makes the attempt that runs a borrowed entry, and borrows the writers that it needs. note is the entry's settlement, or nil.

@@ -38,7 +38,7 @@ func (f *Finisher) askHosts(a *Attempt) {
 			f.graph.runHere(a)
 			return
 		}
-		if first.Sum != 0 && areAllWrites(o.Outputs, a.Claims) {
+		if first.Sum != 0 && a.Claims.AreAllWrites(o.Outputs) {
 			a.firstSum = first.Sum
 			f.graph.learn(a.result, effectsOf(o.Verdict, o.Outputs, a.Claims))
 		}
@@ -127,7 +127,7 @@ func (f *Finisher) takeStored(a *Attempt, o *entry.Outcome, err error) {
 	f.Counts.Stored++
 	a.outcome, a.settlement = o, o.Settlement(a.Tx.From, a.Tx.Nonce)
 	f.end(a, place)
-	if areAllWrites(o.Outputs, a.Claims) {
+	if a.Claims.AreAllWrites(o.Outputs) {
 		f.learnAgreed(a.result, effectsOf(o.Verdict, o.Outputs, a.Claims))
 	} else {
 		f.borrowFor(a.result, place.Position)

@@ -19,8 +19,10 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/memo"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/ports"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/bench"
 	"weft.dev/weft/lab/keep"
@@ -290,7 +292,7 @@ func TestDeadSequencerIsMovedByHand(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
 	o.do(launch.Kill, "sequencer-1") // first, so that it makes no pledge
 	o.do(launch.Wipe, "sequencer-0")
-	o.must(os.RemoveAll(node.MemoPath(certs.Beside(o.net.ClusterFile), "sequencer-1")))
+	o.must(os.RemoveAll(memo.Path(certs.Beside(o.net.ClusterFile), "sequencer-1")))
 	o.do(launch.Start, "sequencer-1")
 	o.says("sequencer-1", "waiting to hear from [sequencer-0]")
 	addr, err := o.dev.Reserve(o.ctx)
@@ -315,6 +317,18 @@ func TestLanesComeAndGoUnderLoad(t *testing.T) {
 	}
 }
 
+func TestForerunnersComeAndGoUnderLoad(t *testing.T) {
+	o := newOperator(t, cluster.Shape{Sequencers: 1, Forerunners: 1, Groups: 2, Replicas: 1})
+	o.underLoad(func() {
+		o.replace("forerunner-0", "forerunner-1")
+		o.must(o.Remove(o.ctx, "forerunner-1", false)) // the last may go too
+		o.must(o.Add(o.ctx, []cluster.Node{{Name: "forerunner-2", Role: cluster.Forerunner}}, "", true))
+	})
+	if all := o.File.WithRole(cluster.Forerunner); len(all) != 1 || all[0].Name != "forerunner-2" {
+		t.Errorf("the forerunners are %v", all)
+	}
+}
+
 func TestAnAddedNodesPortsStayReservedWhileItIsDown(t *testing.T) {
 	o := newOperator(t, cluster.Shape{Groups: 1, Replicas: 1})
 	o.must(o.Add(o.ctx, []cluster.Node{{Name: "relay-0", Role: cluster.Relay}}, "", true))
@@ -332,7 +346,7 @@ func (o *operator) expectReserved(name string) {
 	added, err := o.File.Node(name)
 	o.must(err)
 
-	var another node.Ports
+	var another ports.Reservation
 	defer another.Release()
 	wanted := []cluster.Node{added}
 	o.must(another.Assign(wanted))
