@@ -10,6 +10,7 @@ import (
 type edits = []plant.Edit
 
 const (
+	panel     = "attempt/agreement/"
 	pool      = "gateway/txpool/"
 	laneLoop  = "lane/serial/"
 	finisher  = "attempt/finish/"
@@ -23,7 +24,8 @@ var (
 		{"attempt/predict/run.go", "if r.Result.ReadNumber {", "if false {"},
 		{"attempt/predict/log.go", "if !r.Result.ReadNumber && !r.Result.ReadTime && r.NotBefore == 0 {", "if true {"},
 	}
-	endlessVoids = edits{{"sequencer/order/order.go", "voids >= maxVoids", "false"}}
+	unnamedSecond = plant.Edit{File: "../lab/sim/check.go", Old: "w.checkAgreed(&s)"} // so that only a wrong answer fails
+	endlessVoids  = edits{{"sequencer/order/order.go", "voids >= maxVoids", "false"}}
 )
 
 // planted has bugs, with words of the failure that some seed must report.
@@ -38,7 +40,7 @@ var planted = []struct {
 	{"a predicted input passes for another node's output", ": P", edits{{finisher + "questions.go", "case output.Verdict != 0:",
 		"case output.Verdict != 0: a := q.attempt; for i := range a.Inputs { if a.Claims[i].Key == q.source.Key { output.Value = a.Inputs[i] } }"}}},
 	{"a void entry passes on its witness", ": P", edits{{"sequencer/feed/outputs.go", "case e.Claims[i].Writer == 0:", "case true:"}}},
-	{"a borrowed entry is run on its witnesses", ": P", edits{{finisher + "borrow.go", "case c.Writer == 0:", "case true:"}}},
+	{"a borrowed entry is run on its witnesses", ": P", edits{{finisher + "borrow.go", "writer != 0 {", "false {"}}},
 	{"an admission's inputs are passed over", ": P", edits{{finisher + "worker.go", "w.inputs[i] = value", "_, _ = i, value"}}},
 	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case basis == final:", "case true:"}}},
 	{"a replay is wrong", "foreseen wrongly", wrongReplays},
@@ -48,6 +50,11 @@ var planted = []struct {
 	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.from == nil || in.writer >= n.position {\n\t\t\tg.strand(n)", "in.from == nil {\n\t\t\tj.inputs = nil\n\t\t\tg.push(&g.read, n)"}}},
 	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "w.work.Doomed = told.verdict == entry.Void; ", ""}}},
 	{"a forerunner keeps its runs after a settlement has differed", "forerunner", edits{{aheadCore + "ahead.go", "f.Differed = n.position\n\t\tf.startAfter(f.last.Position)", ""}}},
+	{"one run is enough", ": P", edits{{panel + "agreement.go", "for k := range i {", "for k := range i + 1 {"}, {panel + "agreement.go", "areApart := ", "areApart := i == k || "}, unnamedSecond}},
+	{"two runs on one machine are enough", ": P", edits{{panel + "agreement.go", "areApart := ", "areApart := true || "},
+		{panel + "reruns.go", "if l := p.first(c, isNew); l != nil {", "if l := p.first(c, func(l *link) bool { return l.Machine == p.roster.Self.Machine || isNew(l) && c.asked != nil }); l != nil {"}, unnamedSecond}},
+	{"what has built on a wrong run is not run again", ": P", edits{{finisher + "hold.go", "if a.hasSupersededInput() {", "if false {"}, {finisher + "hold.go", "return !in.from.isAgreed", "return false"}}},
+	{"a host's answer to a resend is not checked", ": P", edits{{finisher + "hosts.go", "case rpc.CodeOf(err) == rpc.Pruned:", "case true || rpc.CodeOf(err) == rpc.Pruned:"}}},
 	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "err == nil && j.exposure == unsent:", "err == nil:"}}},

@@ -272,7 +272,7 @@ func (p *Panel) decide(c *Case) bool {
 		c.drop(c.runs[i].By)
 		return p.decide(c)
 	}
-	if c.Agreed, c.Second = &c.runs[i], b.By; c.Agreed == b {
+	if c.Agreed, c.Second = &c.runs[i], b.By; c.Agreed != a && c.Agreed.By.Machine == b.By.Machine {
 		c.Second = a.By
 	}
 	if a.isForerun || b.isForerun {

@@ -23,7 +23,7 @@ const coreWithin = 50 * time.Millisecond
 func ServeReruns(env *node.Env, codes cache.Codes) {
 	light, heavy := make(chan struct{}, max(workers.Cores()/2, 1)), make(chan struct{}, max(workers.Cores()/4, 1))
 	executors := sync.Pool{New: func() any { return execute.NewIndependent(env.Cluster.ChainID) }}
-	runs := env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_node_reruns_total", Help: "Entries that another node has asked this one to run a second time."})
+	runs := env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_node_second_runs_total", Help: "Entries that another node has asked this one to run a second time."})
 	protocol.Rerun.Handle(env.Server, func(_ context.Context, request *protocol.RerunRequest) (*protocol.RerunReply, error) {
 		cores := light
 		if rerun.IsHeavy(request) {

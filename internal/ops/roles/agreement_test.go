@@ -43,7 +43,7 @@ func TestANodeThatRunsWronglyGivesNoClientAWrongReceiptAndIsStopped(t *testing.T
 		forerunnersDown bool
 	}{
 		{"gateway-0", false}, {"lane-0", false}, {"forerunner-0", false},
-		{"gateway-0", true}, {"lane-0", true}, {"gateway-2", true}, // that has no client, and only makes second runs
+		{"gateway-0", true}, {"lane-0", true}, {"gateway-1", true}, // that has no client, and only makes second runs
 	} {
 		t.Log(c)
 		callPastAWrongNode(t, c.wrong, c.forerunnersDown)
@@ -53,7 +53,7 @@ func TestANodeThatRunsWronglyGivesNoClientAWrongReceiptAndIsStopped(t *testing.T
 func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 	const senders, calls = 8, 20
 	sum := common.Address{'s'}
-	c := nodetest.New(t, cluster.Shape{Gateways: 3, Lanes: 1, Forerunners: 2, History: 1})
+	c := nodetest.New(t, cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, History: 1})
 	c.File.Limits.AllowUnprotectedTxs = true // so the wrong node takes the signatures
 	c.File.Genesis[sum] = cluster.Account{
 		Code: program.New().Op(vm.PUSH0, vm.SLOAD, vm.CHAINID, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0).Bytes(),
@@ -79,9 +79,12 @@ func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 		clients.Go(func() {
 			for nonce := range calls {
 				tx := types.MustSignNewTx(cluster.DevKeys()[sender], types.HomesteadSigner{}, &types.LegacyTx{Nonce: uint64(nonce), To: &sum, Gas: 100_000})
-				sums[sender*calls+nonce] = loggedBy(t, tx, c.File.URLs()[:2], sender)
+				sums[sender*calls+nonce] = loggedBy(t, tx, c.File.URLs())
 			}
 		})
+		if sender == 0 {
+			clients.Wait() // one call at a time needs no lane
+		}
 	}
 	clients.Wait()
 	slices.Sort(sums)
@@ -101,13 +104,13 @@ func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 }
 
 // loggedBy sends a transaction to the gateways in turn until it has a receipt, and returns the number in its event.
-func loggedBy(t *testing.T, tx *types.Transaction, urls []string, first int) uint64 {
+func loggedBy(t *testing.T, tx *types.Transaction, urls []string) uint64 {
 	raw, _ := tx.MarshalBinary()
 	var receipt struct{ Logs []struct{ Data common.Hash } }
 	var err error
 	for try := range 100 {
 		var client *rpc.Client
-		if client, err = clocktest.DialRPC(urls[(first+try)%len(urls)]); err == nil {
+		if client, err = clocktest.DialRPC(urls[try%len(urls)]); err == nil {
 			err = client.Call(&receipt, "eth_sendRawTransactionSync", hexutil.Bytes(raw))
 			client.Close()
 		}
