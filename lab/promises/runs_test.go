@@ -118,12 +118,12 @@ func TestWrongPredictionsAreHarmless(t *testing.T) {
 	runRandom(t, 1, o)
 }
 
-// A gateway or lane whose runs are wrong is stopped, and a replica whose runs are wrong stops no gateway.
+// Bug 177. A gateway, lane or forerunner whose runs are wrong gives no wrong receipt and is stopped, and a replica whose runs are wrong stops no gateway.
 func TestPlantedWrongRuns(t *testing.T) {
 	binary := plant.Build(t, t.TempDir(), wrongRuns)
 	start := func(t *testing.T, wrong string) wrongNetwork {
 		t.Parallel()
-		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Groups: 1}, Env: []string{"WEFT_WRONG=" + wrong}})
+		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, Groups: 1}, Env: []string{"WEFT_WRONG=" + wrong}})
 		return wrongNetwork{n, health.NewMonitor(n.Operator), n.Clients(20 * time.Second)}
 	}
 	t.Run("in a gateway", func(t *testing.T) {
@@ -148,6 +148,20 @@ func TestPlantedWrongRuns(t *testing.T) {
 		n.until("weft node clear lane-0", func() {})
 		if n.Must(errors.Join(n.send(0, chain), n.send(1, chain))); n.shows("clear gateway") {
 			t.Error("a gateway was blamed too")
+		}
+	})
+	t.Run("in a forerunner", func(t *testing.T) {
+		n := start(t, "forerunner-1")
+		n.until("forerunner-1 is in quarantine", func() { n.Must(n.send(0, 1)) })
+		n.Must(n.send(1, 20))
+	})
+	t.Run("in a gateway that makes another's second runs", func(t *testing.T) {
+		n := start(t, "gateway-1")
+		n.Do(launch.Kill, "forerunner-0")
+		n.Do(launch.Kill, "forerunner-1")
+		n.until("gateway-1 is in quarantine", func() { n.Must(n.send(0, 1)) })
+		if n.Must(n.send(0, 20)); n.shows("clear gateway-0") {
+			t.Error("the other gateway was blamed too")
 		}
 	})
 	t.Run("in a replica", func(t *testing.T) {
@@ -175,11 +189,14 @@ func (n wrongNetwork) until(words string, step func()) {
 	n.Until("the status says "+words, func() bool { step(); return n.shows(words) })
 }
 
-// send waits for the receipts of a new sender's empty transactions.
+// send waits for the receipts of a new sender's empty transactions, and fails the test if one is wrong.
 func (n wrongNetwork) send(gateway, count int) error {
 	key, failures := testnet.NewKey(), make([]error, count)
 	inParallel(count, count, func(nonce int) {
-		_, failures[nonce] = n.clients[gateway].Try("eth_sendRawTransactionSync", testnet.Dev.Sign(key, uint64(nonce), &common.Address{0xcc}, 21_000, nil))
+		receipt, err := n.clients[gateway].Try("eth_sendRawTransactionSync", testnet.Dev.Sign(key, uint64(nonce), &common.Address{0xcc}, 21_000, nil))
+		if failures[nonce] = err; err == nil && receipt.Get("gasUsed").Str != "0x5208" {
+			n.T.Errorf("a wrong receipt: %s", receipt.Raw)
+		}
 	})
 	return errors.Join(failures...)
 }

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
@@ -18,6 +19,16 @@ import (
 
 // A request for second runs that gets no core within coreWithin is refused. Its caller has other nodes to ask.
 const coreWithin = 50 * time.Millisecond
+
+const rerunCodeBytes = 64 << 20
+
+// WithReruns returns a role that also serves second runs, with a cache of code for that alone.
+func WithReruns(role node.Role) node.Role {
+	return func(ctx context.Context, env *node.Env) error {
+		ServeReruns(env, codecache.New(rerunCodeBytes))
+		return role(ctx, env)
+	}
+}
 
 // ServeReruns has the node answer protocol.Rerun, on at most half of its cores. Heavy requests have a quarter of their own, so that no other waits for them.
 func ServeReruns(env *node.Env, codes cache.Codes) {

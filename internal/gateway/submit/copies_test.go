@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/gateway/txpool"
@@ -23,7 +24,7 @@ import (
 // startUnanswered runs a gateway whose questions the other leaves open. ask returns what it tells that one. No host runs, so no transaction ends.
 func startUnanswered(t *testing.T) (p *submit.Pipeline, ask func(common.Hash) *protocol.CopiesReply) {
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 2})
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Sequencer, remote.WithReruns(sequencer.Run))
 	other := c.Start("gateway-1", func(ctx context.Context, env *node.Env) error {
 		protocol.Copies.HandleInline(env.Server, func(context.Context, *protocol.CopiesRequest, func(*protocol.CopiesReply, error)) {})
 		<-ctx.Done()

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
@@ -28,7 +29,7 @@ func TestAnOrphanRunsAlthoughHostsHavePrunedItsOutcome(t *testing.T) {
 	}
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	c.File.RetentionSeconds = 2
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Sequencer, remote.WithReruns(sequencer.Run))
 	c.StartAll(cluster.Host, host.Run)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

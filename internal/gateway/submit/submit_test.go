@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
@@ -37,7 +38,7 @@ import (
 func start(t *testing.T, contracts map[common.Address]cluster.Account) (context.Context, *nodetest.Cluster, *submit.Pipeline) {
 	c := nodetest.New(t, cluster.Shape{Groups: 2, Gateways: 1})
 	maps.Copy(c.File.Genesis, contracts)
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Sequencer, remote.WithReruns(sequencer.Run))
 	c.Start("host-0-0", host.Run)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)

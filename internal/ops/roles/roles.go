@@ -18,23 +18,21 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/lane"
 	"weft.dev/weft/internal/model/cluster"
-	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 )
 
-const rerunCodeBytes = 64 << 20
-
+// Gateways and lanes serve second runs by themselves, with the code that they have anyway.
 var byName = map[cluster.Role]node.Role{
 	cluster.Gateway:    gateway.Run,
 	cluster.Lane:       lane.Run,
-	cluster.Forerunner: forerunner.Run,
-	cluster.Sequencer:  sequencer.Run,
-	cluster.Relay:      relay.Run,
-	cluster.History:    history.Run,
-	cluster.Host:       host.Run,
+	cluster.Forerunner: remote.WithReruns(forerunner.Run),
+	cluster.Sequencer:  remote.WithReruns(sequencer.Run),
+	cluster.Relay:      remote.WithReruns(relay.Run),
+	cluster.History:    remote.WithReruns(history.Run),
+	cluster.Host:       remote.WithReruns(host.Run),
 }
 
 // Gateways, lanes and forerunners store nothing but their labels.
@@ -76,9 +74,6 @@ func Run(ctx context.Context, env *node.Env) error {
 		return err
 	}
 	defer release()
-	if role := env.Self.Role; role != cluster.Gateway && role != cluster.Lane { // those use the code that they have anyway
-		remote.ServeReruns(env, codecache.New(rerunCodeBytes))
-	}
 	if env.Self.Role == cluster.Sequencer {
 		go watchOnlyGroup(ctx, env)
 	}

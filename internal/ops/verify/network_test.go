@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
@@ -37,7 +38,7 @@ func TestNetwork(t *testing.T) {
 	c := nodetest.New(t, cluster.Shape{Sequencers: 1, Relays: 1, Gateways: 1, Groups: 3, Replicas: 2})
 	idle := common.Address{1, 2, 3}
 	c.File.Genesis[idle] = cluster.Account{Nonce: 1, Code: []byte{0}, Storage: map[common.Hash]common.Hash{{1}: {1}}}
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Sequencer, remote.WithReruns(sequencer.Run))
 	c.StartAll(cluster.Host, host.Run)
 	front := c.StartAll(cluster.Gateway, gateway.Run)[0]
 	for front.NotReady() != "" {
@@ -131,7 +132,7 @@ func TestAFundedAddressMayBecomeAFactory(t *testing.T) {
 	key := cluster.DevKeys()[0]
 	factory := crypto.CreateAddress(crypto.PubkeyToAddress(key.PublicKey), 0)
 	c.File.Genesis[factory] = cluster.Account{Balance: (*hexutil.Big)(big.NewInt(100))}
-	c.StartAll(cluster.Sequencer, sequencer.Run)
+	c.StartAll(cluster.Sequencer, remote.WithReruns(sequencer.Run))
 	c.StartAll(cluster.Host, host.Run)
 	front := c.StartAll(cluster.Gateway, gateway.Run)[0]
 	for front.NotReady() != "" {
