@@ -123,7 +123,7 @@ groups:
         expr: max(weft_sequencer_quarantined_nodes) > 0
         labels: {severity: page}
         annotations:
-          summary: 'A node gave a wrong result and was stopped. Receipts may have been wrong. "weft status" names it; see docs/quarantine.md.'
+          summary: 'A node gave a wrong result and was stopped. "weft status" names it; see docs/quarantine.md.'
 
       - alert: WeftSettlementDiffers
         expr: increase(weft_host_settlements_differing_total[15m]) > 0 or increase(weft_sequencer_settlements_differing_total[15m]) > 0

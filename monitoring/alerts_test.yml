@@ -129,7 +129,7 @@ tests:
         alertname: WeftNodeInQuarantine
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: 'A node gave a wrong result and was stopped. Receipts may have been wrong. "weft status" names it; see docs/quarantine.md.'}
+            exp_annotations: {summary: 'A node gave a wrong result and was stopped. "weft status" names it; see docs/quarantine.md.'}
 
   - name: one clock that is ahead pages nobody; most do
     interval: 1m

@@ -64,9 +64,11 @@ type network struct {
 	onDisk     entry.Position // up to here, hosts have no outputs
 	crowded    bool
 
-	listed     []cluster.Node
-	others     map[string]*other // the nodes that only make second runs
-	objections []protocol.Objection
+	listed      []cluster.Node
+	others      map[string]*other // the nodes that only make second runs
+	objections  []protocol.Objection
+	works       []*entry.Work // by position, from 1
+	forerunners []*forerunner
 }
 
 // A node is a finisher and its finish.World.
@@ -131,6 +133,7 @@ func (n *network) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
 		if outcome.Verdict == entry.Committed {
 			value = common.BytesToHash(outcome.Logs[0].Data)
 		}
+		n.works = append(n.works, work)
 		n.outcomes, n.counts = append(n.outcomes, outcome), append(n.counts, value)
 	}
 	return replies[0]

@@ -61,24 +61,24 @@ func (n *network) moveHome(names ...string) {
 
 func (d *node) Roster() *agreement.Roster {
 	if d.roster == nil {
-		d.roster = agreement.NewRoster(d.name, append(slices.Clone(d.listed), cluster.Node{Name: d.name, Addr: "home:1"}), nil)
+		var forerunners []string
+		for _, f := range d.forerunners {
+			forerunners = append(forerunners, f.name)
+		}
+		d.roster = agreement.NewRoster(d.name, append(slices.Clone(d.listed), cluster.Node{Name: d.name, Addr: "home:1"}), forerunners)
 	}
 	return d.roster
 }
 
 func (d *node) Rerun(name string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
 	o := d.others[name]
-	if o.isDead {
+	if o == nil || o.isDead {
 		d.later(func() { done(nil, errors.New("connection refused")) })
 		return
 	}
 	reply, _, err := rerun.Answer(o.x, o.codes, request)
 	o.runs, o.freeAt = o.runs+len(request.Wanted), max(o.freeAt, d.clock.Now())+o.takes*time.Duration(len(request.Wanted))
 	d.clock.After(o.freeAt-d.clock.Now(), func() { d.later(func() { done(reply, err) }) })
-}
-
-func (d *node) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
-	panic("there is no forerunner")
 }
 
 func (d *node) Object(o *protocol.Objection) { d.objections = append(d.objections, *o) }

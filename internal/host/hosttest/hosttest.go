@@ -22,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/history"
@@ -123,7 +124,7 @@ func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, re
 			c.File.Genesis[address] = cluster.Account{Code: counter, Nonce: 1}
 		}
 	}
-	for _, env := range c.StartAll(cluster.Sequencer, runSequencer) {
+	for _, env := range c.StartAll(cluster.Sequencer, remote.WithReruns(runSequencer)) {
 		r.envs[env.Self.Name] = env
 	}
 	for _, env := range c.StartAll(cluster.History, history.Run) {
@@ -338,7 +339,7 @@ func (r *Rig) Outlast() {
 		return rpc.CodeOf(err) == rpc.Pruned
 	})
 	r.Stop(relay.Name)
-	r.envs[relay.Name] = r.Start(relay.Name, sequencer.Run)
+	r.envs[relay.Name] = r.Start(relay.Name, remote.WithReruns(sequencer.Run))
 }
 
 // Rest ends the load, and the questions to the hosts.
