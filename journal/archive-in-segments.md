@@ -111,8 +111,30 @@ In the promises' runs, relays reported missing files as they lost power. The tes
 
 A recovery from survivors, and spared entries, were only read and covered by the existing tests. The changed tests that were read, of the relay and history, are as strict as before.
 
+## An idle archive's files
+
+On the faster design an idle relay gained a table file every 5 s, and had 480 after 40 minutes. The merged archive does not.
+The faster design kept batches' hashes in rising order, behind the code. Each flush then wrote a table that overlapped no other, and so gave Pebble no reason to compact.
+The merge took the third release's table, whose newest hashes sort next to the head. With the faster design's keys put back, `TestAnIdleArchiveGainsNoFiles` has 168 files after 160 flushes, and otherwise 16.
+Its first form passed with either, since the tests' log brings code now and then, which made the tables overlap.
+
+Every role's folder was also counted each minute on idle networks of real processes, for twelve minutes with a retention of 20 s, and for as long with one of ten minutes.
+Only history's segments grew, by one for each interval of sealing.
+
 ## Bug 362: damage in an unsealed segment
 
-Damage in an unsealed segment stops lookups and pruning until another relay gives a copy, which a network with one sequencer and no relay never gets.
-It stays open. The sound batches could be indexed, but that would make few answers safe: any hash may have a later attempt in the lost batch, and so may any sender. Pruning would then store a nonce that is too low, for ever.
-A true mend needs a second copy of the lost batch's hashes and senders, such as the sequencer's Raft log or history.
+A start after a crash builds the index of an unsealed segment from its batches. So damage there stopped look-ups and pruning until another relay gave a copy, which a network with one sequencer and no relay never gets.
+The third release kept its index apart from the batches, and did not have this.
+
+| Option | |
+|---|---|
+| Index the sound batches | Few answers would be safe: any hash may have a later attempt in the lost batch, and so may any sender. Pruning would then store a nonce that is too low, for ever |
+| Take the batch from the Raft log or from history | The Raft log may have been cut, and history may lack the block, or be absent |
+| Write the index's rows to a second file as they come | It is smaller, but a new format, with work for each entry. And the batch stays lost |
+| **Write the unsealed segment twice** | Chosen, and the only one that was built. It needs no new format, and gives the batch back too |
+
+**Fix.** Where the network has only one archive, an unsealed segment has a *twin*: a second file with the same bytes, which is synced with the first, and deleted once the seal is durable.
+A start that finds the segment damaged puts a whole twin in its place. If both are damaged, it reports that as before. Other networks write no twin, since they copy a damaged archive from another relay.
+The lone sequencer writes its batches twice, and needs up to 256 MiB more for each unsealed segment. What that costs in rate was not measured.
+
+**Tests.** `go test ./internal/relay/... -run 'OnlyArchive|Twin'`. The marked test asked only that sound batches be found. Its replacement demands every answer.
