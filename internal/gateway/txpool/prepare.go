@@ -49,6 +49,7 @@ type search struct {
 	// Its keys may follow the block, so all its runs aim at one time while that is within reach.
 	// That is chosen when the first of them gets its core, however long it has waited for that.
 	aim, aimedAt, lead  time.Duration
+	spared              time.Duration // how long before the aim it was first ready. A wait for its own block is no reason to aim further
 	misses              int
 	isUrgent            bool          // see cores.urgent
 	queuedAt, queuedFor time.Duration // its last wait for a core began then, and all since aimedAt took so long
@@ -67,13 +68,13 @@ func (p *Pool) aim(j *job) time.Duration {
 func (p *Pool) missedBlock(j *job) {
 	p.counts.Late++
 	s, now := &j.search, p.clock.Now()
-	if took := now - s.aimedAt; s.misses > 0 {
+	if took := now - s.aimedAt - s.spared; s.misses > 0 {
 		if !s.isUrgent {
 			took -= max(s.queuedFor-mostQueued, 0)
 		}
 		s.lead = min(2*took, mostLead)
 	}
-	s.aim, s.misses, s.isUrgent = 0, s.misses+1, false
+	s.aim, s.spared, s.misses, s.isUrgent = 0, 0, s.misses+1, false
 	s.certain, s.reached = 0, 0
 }
 
@@ -359,6 +360,7 @@ func (p *Pool) submitInTime(j *job, f *findings) {
 	run, aim, now := j.prepared.run, max(j.search.aim, p.clock.Now()), p.clock.Now()
 	switch timing := p.log.Timing(run, aim, now); {
 	case timing == predict.Early:
+		j.search.spared = max(j.search.spared, aim-now)
 		p.setState(j, awaitingBlock)
 		p.clock.After(p.log.UntilNextBlock(), p.waker(j))
 	case timing == predict.Late || p.log.Timing(run, aim, now+blockMargin) == predict.Late:
