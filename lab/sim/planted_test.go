@@ -35,7 +35,7 @@ var planted = []struct {
 }{
 	{"attempts do not name their block, and voids have no bound", "a livelock", slices.Concat(unnamedBlock, endlessVoids)},
 	{"attempts do not name their block", "a livelock", unnamedBlock},
-	{"a run on predicted inputs is final", ": P", edits{{finisher + "worker.go", " && slices.Equal(a.early.Inputs, on.Inputs) {", " {"}}},
+	{"a run on predicted inputs is final", "has computed nothing wrongly", edits{{finisher + "worker.go", " && slices.Equal(a.early.Inputs, on.Inputs) {", " {"}}},
 	{"a predicted input passes for its witness", ": P", edits{{finisher + "worker.go", "w.inputs[i] = a.Claims[i].Value", "if w.inputs[i] = a.Claims[i].Value; a.Inputs != nil { w.inputs[i] = a.Inputs[i] }"}}},
 	{"a predicted input passes for another node's output", ": P", edits{{finisher + "questions.go", "case output.Verdict != 0:",
 		"case output.Verdict != 0: a := q.attempt; for i := range a.Inputs { if a.Claims[i].Key == q.source.Key { output.Value = a.Inputs[i] } }"}}},
