@@ -84,3 +84,7 @@ That price buys too little. The wrong witness that one host gives is an input of
 | A release that is wrong everywhere | All nodes agree |
 | The receipt of a gateway that dies before it settles | Only its client has seen it |
 | A second settlement, an input that no participant hosts, and a false "void" | These could be compared, by the leader or by a sample. That would only raise an alarm afterwards, and `weft verify` finds the wrong input already. Not built |
+
+## Mended for finishers
+The argument above was wrong for receipts: a second run needs no host, since an entry carries its inputs. No receipt, acknowledgement or settlement now leaves a finisher on one machine's run.
+[Two runs before a receipt](two-runs.md) has the design, its cost and its tests. So three rows of the last table are gone: the answers of a finisher before its comparison, a gateway that dies before it settles, and a second settlement or a false void.

@@ -72,7 +72,7 @@ In `attempt/finish`, four tests pinned that *hosts* are asked for an overdue inp
 A second developer found no way to a wrong receipt. Voids, version 1's entries, delegations, new code, a relay's spared copies and the quotas' charges were only read. `lost-zone` passed on real processes, with 46 borrowed entries and no wait over 0.7 s.
 
 - **A borrower's settlement hid the finisher's, so nothing checked the receipt that the client got.** Each sequencer's feed now compares every settlement with the log's (`feed/conflicts.go`), logs the node, and raises `WeftSettlementDiffers`.
-  It stops no node, since only hosts know which is right, and it misses a settlement that comes after the feed has forgotten the entry. It costs a look-up for each settlement, which was not measured.
+  That went again once [every settlement rested on two runs](two-runs.md). It stopped no node, since only hosts know which is right, and it misses a settlement that comes after the feed has forgotten the entry. It costs a look-up for each settlement, which was not measured.
 - **A test's timing had been loosened from 200 to 600 ms.** 500 ms is within L2, but a live finisher that reached no host would have cost each reader of its heavy entries that long.
   A finisher again tells the leader which entries it has asked hosts for, and `TestAWaitForASettlementAllowsForItsWritersHostsButNotForLong` has its first timing. The chains behind those entries are not marked, or others would borrow a live lane's whole backlog after 100 ms.
 - **The signature checks that an offer brings** are kept by precompile and the SHA-256 of the whole input, and only lanes take them. But if a gateway's result is wrong, hosts blame the lane that used it. That was read, and not run.

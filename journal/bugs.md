@@ -544,6 +544,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
+| [564](bug-564-an-aim-that-doubled.md) | A call that reads the block waited for 20 s after a few stalls of the log | fixed |
 
 ## Earlier bugs
 

@@ -126,7 +126,7 @@ groups:
           summary: 'A node gave a wrong result and was stopped. "weft status" names it; see docs/quarantine.md.'
 
       - alert: WeftSettlementDiffers
-        expr: increase(weft_host_settlements_differing_total[15m]) > 0 or increase(weft_sequencer_settlements_differing_total[15m]) > 0
+        expr: increase(weft_host_settlements_differing_total[15m]) > 0 or increase(weft_sequencer_spared_suspects_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has found a settlement that differs from another result. See docs/quarantine.md."

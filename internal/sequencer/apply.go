@@ -290,7 +290,7 @@ func (a *applier) publish(j *job) error {
 		return nil
 	}
 	// Before the replies, and on followers too: the next leader will be asked for the batch's outputs.
-	a.s.reportConflicts(a.s.feed.Add(slices.Collect(j.decoded.WellFormed), batch))
+	a.s.feed.Add(slices.Collect(j.decoded.WellFormed), batch)
 	if r := j.round; r != nil {
 		for i, call := range r.submits {
 			if j.replies[i] == nil {

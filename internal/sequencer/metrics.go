@@ -24,7 +24,7 @@ type metrics struct {
 	leader, term, position, snapshotBytes      prometheus.Gauge
 	pledged                                    prometheus.Gauge
 	leaderChanges, proposals, voids, snapshots prometheus.Counter
-	proposedBytes, conflicts                   prometheus.Counter
+	proposedBytes, spared                      prometheus.Counter
 	admissions                                 map[protocol.Status]prometheus.Counter
 	sync, commit                               prometheus.Histogram
 	ledTerm                                    uint64 // the last in which a leader was seen
@@ -51,7 +51,7 @@ func newMetrics(env *node.Env) *metrics {
 		proposals:     counter("proposals_total", "Records proposed as leader."),
 		proposedBytes: counter("proposed_bytes_total", "Their bytes, as compressed."),
 		voids:         counter("voids_total", "Attempts settled as void."),
-		conflicts:     counter("settlements_differing_total", "Later settlements of an entry with another receipt than the first."),
+		spared:        counter("spared_suspects_total", "Objections to an outvoted node that was not stopped, because the network needs it."),
 		snapshots:     counter("snapshots_total", "Snapshots taken."),
 		sync:          histogram("sync_seconds", "Time to make records durable."),
 		commit:        histogram("commit_seconds", "Time from a proposal to its replies."),

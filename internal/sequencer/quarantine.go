@@ -13,7 +13,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/feed"
 )
 
 // objectionLife is how long an objection counts. Its host repeats it much more often.
@@ -37,14 +36,6 @@ func (s *sequencer) serveQuarantines(turn chan struct{}) {
 	s.env.OnHealth(func(health *protocol.HealthReply) { health.Quarantined = s.quarantined() })
 }
 
-// reportConflicts alerts the operator. It stops no node, since only hosts can tell which settlement is right.
-func (s *sequencer) reportConflicts(conflicts []feed.Conflict) {
-	if len(conflicts) > 0 {
-		s.metrics.conflicts.Add(float64(len(conflicts)))
-		s.env.Log.Error("a node's settlement differs from the entry's settlement in the log", "suspect", conflicts[0].Node, "position", conflicts[0].Position, "count", len(conflicts))
-	}
-}
-
 // quarantined returns the quarantines in force of the nodes on the roster.
 func (s *sequencer) quarantined() []protocol.Quarantine {
 	roster, _ := s.env.Roster()
@@ -65,7 +56,7 @@ func (s *sequencer) object(ctx context.Context, heard objections, o *protocol.Ob
 		why := heard.judge(&now.roster, o, time.Now())
 		if why == "" {
 			if o.Agreed[0] != "" {
-				s.metrics.conflicts.Inc()
+				s.metrics.spared.Inc()
 				s.env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
 			}
 			return nil

@@ -51,3 +51,18 @@ func TestABurstOfLongRunsThatReadTheBlockDrains(t *testing.T) {
 		})
 	}
 }
+
+// Bug 564. The call's run takes 400 ms, so it must aim far ahead. Each stall then costs it its block.
+func TestACallThatReadsTheBlockRunsSoonAfterTheLogsLastStall(t *testing.T) {
+	reader := addressIn(0, "reader")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{reader: {Code: burn(program.New()).Op(vm.NUMBER, vm.CALLER, vm.SSTORE).Bytes()}}})
+	n.perGas = 400 * ms / burnt
+	s := n.gateways[0].take(n.newAccount().call(0, reader, nil))
+	for range 30 {
+		n.stalled = true
+		n.pass(300 * ms)
+		n.stalled = false
+		n.pass(400 * ms)
+	}
+	s.runs(5 * time.Second)
+}

@@ -58,16 +58,15 @@ type written struct {
 }
 
 type result struct {
-	verdict          entry.Verdict // 0 until the entry is settled
-	delayed          bool          // see protocol.Output
-	finisher         *finisher     // or nil
-	told             bool          // a page has its outputs
-	outputs          []byte        // as its settlement in the log has them
-	gasUsed, receipt uint64        // likewise
+	verdict  entry.Verdict // 0 until the entry is settled
+	delayed  bool          // see protocol.Output
+	finisher *finisher     // or nil
+	told     bool          // a page has its outputs
+	outputs  []byte        // as its settlement in the log has them
 }
 
 // Add takes a record's requests, and the batch that the rules made of them. It keeps the batch, and nothing of the requests.
-func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch) (conflicts []Conflict) {
+func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch) {
 	p := &page{batch: batch, last: batch.Header.Last, results: make([]result, len(batch.Entries)), written: make([]written, 0, len(batch.Settled))}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -79,13 +78,12 @@ func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch)
 	for _, packed := range batch.Settled {
 		note, err := packed.UnpackNote()
 		if e, r := f.find(note.Position); r != nil && err == nil {
-			r.verdict, r.outputs, r.gasUsed, r.receipt = note.Verdict, note.Outputs, note.GasUsed, note.Receipt
+			r.verdict, r.outputs = note.Verdict, note.Outputs
 			p.tell(e, r, note.Outputs)
 		}
 	}
 	for _, request := range requests {
 		f.addHints(p, request)
-		conflicts = f.appendConflicts(conflicts, request)
 	}
 	f.forget(p)
 	f.found = nil
@@ -93,7 +91,6 @@ func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch)
 		close(f.grown)
 		f.grown = nil
 	}
-	return conflicts
 }
 
 func (p *page) tell(e entry.PackedEntry, r *result, outputs []byte) {
