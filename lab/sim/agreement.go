@@ -65,6 +65,9 @@ func (w *world) nodeNamed(name string) *node {
 
 // miscompute has a machine run some entries wrongly for a while.
 func (w *world) miscompute() {
+	if w.prunes {
+		return
+	}
 	w.miscomputeOn(pick(w, []*node{pick(w, w.nodes), pick(w, w.predictors).node, pick(w, w.groups)[0].node}), pick(w, []entry.Position{1, 3, 20}))
 	w.later(func() { w.wrong.every = 0 })
 }

@@ -89,7 +89,7 @@ func (w *world) check() {
 
 // checkAgreed demands that a finisher's settlement names two machines.
 func (w *world) checkAgreed(s *entry.Settlement) {
-	if s.IsBare() {
+	if s.IsBare() || w.prunes && s.Second == 0 && s.Answerer != 0 {
 		return
 	}
 	roster := w.nodes[0].Roster()

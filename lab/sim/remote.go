@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -98,7 +99,13 @@ func (o remote) Entries(request *protocol.EntriesRequest, done func(*protocol.En
 				return o.w.log.entries[p-1], o.w.log.settlement(p, head)
 			})
 		})), nil
-	}, done)
+	}, func(reply *protocol.EntriesReply, err error) {
+		if err != nil && o.w.prunes {
+			o.w.mark("fault: relays say that they have pruned an entry", o, request.Positions)
+			err = rpc.Errorf(rpc.Pruned, "%v", err)
+		}
+		done(reply, err)
+	})
 }
 
 func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }

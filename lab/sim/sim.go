@@ -81,6 +81,7 @@ type world struct {
 
 	scenario     scenario
 	moves        bool    // an operator moves contracts
+	prunes       bool    // finishers then take some stored results alone, so no machine computes wrongly
 	pledges      bool    // the sequencers have notaries
 	notariesLate float64 // the chance that one answers a search too late
 	script       func()  // if set, it plans the traffic and the faults in place of the seed
@@ -124,7 +125,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, fingerprint: xxhash.New(),
-		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed),
+		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed), prunes: seed%3 == 0,
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
 	w.file.Anonymous = &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited}

@@ -28,7 +28,7 @@ func TestSeeds(t *testing.T) {
 		"finisher has an input with its admission", "finisher replays a run", "fault: a predicted input reaches the finisher wrong",
 		"finisher runs a borrowed entry", "finisher hedges a second run", "second run lacks code", "finisher runs again what has built on a wrong outcome",
 		"finisher has a run matched by a forerunner", "finisher has inputs from two forerunners", "finisher objects to a forerunner",
-		"finisher objects to a gateway", "finisher objects to a lane", "finisher objects to a host", "fault: a host answers with a wrong outcome",
+		"fault: relays say that they have pruned an entry", "finisher objects to a gateway", "finisher objects to a lane", "finisher objects to a host", "fault: a host answers with a wrong outcome",
 		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
 		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
 		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
