@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -67,7 +68,7 @@ func (o remote) Execute(w *finish.Worker) {
 		o.spawn(func() {
 			for w.Next(func() { o.loop.post(func() {}) }) {
 				began, gas := o.w.now, uint64(0)
-				if o.w.withExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
+				if o.withOwnExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
 					o.spend(o.w.timeOf(gas))
 				}
 				w.Charge(o.w.now - began)
@@ -98,7 +99,13 @@ func (o remote) Entries(request *protocol.EntriesRequest, done func(*protocol.En
 				return o.w.log.entries[p-1], o.w.log.settlement(p, head)
 			})
 		})), nil
-	}, done)
+	}, func(reply *protocol.EntriesReply, err error) {
+		if err != nil && o.w.prunes {
+			o.w.mark("fault: relays say that they have pruned an entry", o, request.Positions)
+			err = rpc.Errorf(rpc.Pruned, "%v", err)
+		}
+		done(reply, err)
+	})
 }
 
 func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }
@@ -295,8 +302,10 @@ func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressRe
 func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
 	place := *at
 	fallible(o, func() (*entry.Outcome, error) {
-		answer := protocol.ReceiptPart.Of(o.outcome(&place))
-		answer.Answerer = entry.NodeIDOf("a host")
+		whole := o.outcome(&place)
+		answer := protocol.ReceiptPart.Of(whole)
+		answer.Answerer = whole.Answerer
+		o.w.spoilAnswer(answer)
 		return answer, nil
 	}, done)
 }

@@ -1,7 +1,7 @@
 // Package sim runs a whole network in one thread, on a fake clock, network and
 // disk, so that a seed replays a run exactly.
 //
-// The cores are the real ones: txpool, serial, finish, consensus, raftlog, order, schedule,
+// The cores are the real ones: txpool, serial, finish, ahead, consensus, raftlog, order, schedule,
 // execute, evm, dryrun and store. What drives them with goroutines and sockets in production
 // is replaced here; docs/testing.md says what that leaves out.
 //
@@ -81,11 +81,13 @@ type world struct {
 
 	scenario     scenario
 	moves        bool    // an operator moves contracts
+	prunes       bool    // finishers then take some stored results alone, so no machine computes wrongly
 	pledges      bool    // the sequencers have notaries
 	notariesLate float64 // the chance that one answers a search too late
 	script       func()  // if set, it plans the traffic and the faults in place of the seed
 	file         *cluster.File
 	weather      weather
+	wrong        miscomputing
 	severed      map[[2]*node]int // links that lose all that the first sends to the second
 	stopped      *entry.Group     // by an outage
 	inOrder      bool             // a gateway's messages keep their order, unless they are late
@@ -102,13 +104,14 @@ type world struct {
 	penalty        int           // as in serial.Config
 	laneLoops      int
 
-	nodes      []*node // all that can fail
-	sequencers []*sequencer
-	groups     [][]*host
-	gateways   []*gateway
-	predictors []*predictor // the gateways, and then the lane nodes
-	clients    clients
-	executors  []*execute.Executor // idle ones
+	nodes       []*node // all that can fail
+	sequencers  []*sequencer
+	groups      [][]*host
+	gateways    []*gateway
+	predictors  []*predictor // the gateways, and then the lane nodes
+	forerunners []*forerunner
+	clients     clients
+	executors   []*execute.Executor // idle ones
 	// The executors share no traces with other seeds, since whether a run can be recorded depends on what has been compiled.
 	traces *compiled.Cache
 
@@ -122,7 +125,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, fingerprint: xxhash.New(),
-		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed),
+		report: Report{Seed: seed, Marks: map[string]int{}}, scenario: scenarioOf(seed), moves: hasMoves(seed), prunes: seed%3 == 0,
 	}
 	w.file = &cluster.File{ChainID: chainID, Groups: 2 + w.rand.IntN(4), Genesis: genesis()}
 	w.file.Anonymous = &cluster.Quota{GasPerSecond: cluster.Unlimited, StateBytes: cluster.Unlimited}
@@ -154,6 +157,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	}
 	for i := range pick(w, []int{0, 0, 1, 2}) {
 		w.newPredictor(fmt.Sprint("lane-", i))
+	}
+	for range pick(w, []int{0, 1, 2, 2, 3, 3}) {
+		w.newForerunner()
 	}
 	return w
 }

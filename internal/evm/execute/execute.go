@@ -3,6 +3,7 @@
 package execute
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,10 +21,28 @@ import (
 // gives up, the run yields no outcome.
 type Library func(common.Hash) ([]byte, bool)
 
+// Lacking yields the address and the hash of each code among a work's inputs that neither the work nor the library has.
+func (l Library) Lacking(w *entry.Work) iter.Seq2[common.Address, common.Hash] {
+	return func(yield func(common.Address, common.Hash) bool) {
+		s := state{brought: w.Code, library: l}
+		for i, hash := range w.Inputs {
+			if c := &w.Entry.Claims[i]; c.Kind == entry.Code && entry.IsCodeHash(hash) {
+				if _, isAtHand := s.Code(c.Address, hash); !isAtHand && !yield(c.Address, hash) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // An Executor runs one entry at a time.
 type Executor struct {
 	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
 	Crash *evm.Result
+	// Miscompute, which only tests set, may change what the EVM has found for an entry.
+	Miscompute func(*entry.Entry, *evm.Result)
+	// Summer gives the checksum of a run.
+	entry.Summer
 
 	machine *evm.Machine
 	state   state
@@ -32,6 +51,11 @@ type Executor struct {
 
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
+
+// NewIndependent returns an executor for second runs. See evm.NewIndependentMachine.
+func NewIndependent(chainID uint64) *Executor {
+	return &Executor{machine: evm.NewIndependentMachine(chainID)}
+}
 
 // UseTraces is evm.Machine.UseTraces.
 func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }
@@ -70,6 +94,9 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if r.OverBudget && !claimBinds {
 			return nil, true
 		}
+		if x.Miscompute != nil && !r.Aborted && !r.OverBudget {
+			x.Miscompute(e, r)
+		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
 			o.Verdict, o.GasUsed, o.Logs, o.Growth = entry.Committed, r.GasUsed, r.Logs, r.Growth()
@@ -83,7 +110,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		x.machine.Recycle(r)
 	}
 
-	o.Changes = changesOf(t, after, o.Verdict == entry.Void)
+	o.Changes = t.Changes(after, o.Verdict == entry.Void)
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if (c.Write || e.IsStep()) && c.Kind == entry.Code && entry.IsCodeHash(after[i]) {
@@ -97,25 +124,6 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
-}
-
-// changesOf returns an outcome's Changes, given each claim's last value.
-func changesOf(t *entry.Work, after []common.Hash, isVoid bool) []entry.Change {
-	claims, count := t.Entry.Claims, 0
-	for i := range claims {
-		if claims[i].Write || isVoid {
-			count++
-		}
-	}
-	changes := make([]entry.Change, count)
-	for i := len(claims) - 1; count > 0; i-- {
-		if c := &claims[i]; c.Write || isVoid {
-			count--
-			to := &changes[count]
-			to.Key, to.Group, to.Before, to.After = c.Key, c.Group, t.Inputs[i], after[i]
-		}
-	}
-	return changes
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.

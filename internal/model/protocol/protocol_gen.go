@@ -3184,6 +3184,34 @@ func (z CursorRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Detail) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Detail) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Detail(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Detail) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DetourReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -6289,6 +6317,164 @@ func (z *FollowRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Forerun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendUint64(o, z.Sum)
+	o = msgp.AppendBytes(o, []byte(z.Inputs))
+	o = msgp.AppendBytes(o, []byte(z.Outcome))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Forerun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = RunState(zb0002)
+	}
+	z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sum")
+		return
+	}
+	{
+		var zb0003 []byte
+		zb0003, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Inputs))
+		if err != nil {
+			err = msgp.WrapError(err, "Inputs")
+			return
+		}
+		z.Inputs = entry.RunInputs(zb0003)
+	}
+	{
+		var zb0004 []byte
+		zb0004, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Outcome))
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+		z.Outcome = entry.RunOutcome(zb0004)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Forerun) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len([]byte(z.Inputs)) + msgp.BytesPrefixSize + len([]byte(z.Outcome))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForerunnerHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Read"
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Read))
+	// string "Ran"
+	o = append(o, 0xa3, 0x52, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, z.Ran)
+	// string "Skipped"
+	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Skipped)
+	// string "Late"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.Late)
+	// string "Differences"
+	o = append(o, 0xab, 0x44, 0x69, 0x66, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Differences)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForerunnerHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Read":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read")
+					return
+				}
+				z.Read = entry.Position(zb0002)
+			}
+		case "Ran":
+			z.Ran, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ran")
+				return
+			}
+		case "Skipped":
+			z.Skipped, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		case "Late":
+			z.Late, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+		case "Differences":
+			z.Differences, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Differences")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForerunnerHealth) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GasDebt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6749,8 +6935,8 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
@@ -6760,9 +6946,13 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Life == 0 {
+	if z.Forerunner == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Life == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6919,6 +7109,19 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Forerunner"
+			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
+			if z.Forerunner == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Forerunner.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -7301,6 +7504,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Forerunner":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Forerunner = nil
+			} else {
+				if z.Forerunner == nil {
+					z.Forerunner = new(ForerunnerHealth)
+				}
+				bts, err = z.Forerunner.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
+					return
+				}
+			}
 		case "Life":
 			z.Life, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -7538,6 +7758,12 @@ func (z *HealthReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lane.Msgsize()
+	}
+	s += 11
+	if z.Forerunner == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Forerunner.Msgsize()
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
@@ -11014,9 +11240,9 @@ func (z Notary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Host"
-	o = append(o, 0x84, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = append(o, 0x85, 0xa4, 0x48, 0x6f, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Host)
 	// string "Suspect"
 	o = append(o, 0xa7, 0x53, 0x75, 0x73, 0x70, 0x65, 0x63, 0x74)
@@ -11027,6 +11253,12 @@ func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WrongRun"
 	o = append(o, 0xa8, 0x57, 0x72, 0x6f, 0x6e, 0x67, 0x52, 0x75, 0x6e)
 	o = msgp.AppendBool(o, z.WrongRun)
+	// string "Agreed"
+	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Agreed {
+		o = msgp.AppendString(o, z.Agreed[za0001])
+	}
 	return
 }
 
@@ -11076,6 +11308,24 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WrongRun")
 				return
 			}
+		case "Agreed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed")
+				return
+			}
+			if zb0003 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+				return
+			}
+			for za0001 := range z.Agreed {
+				z.Agreed[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11090,7 +11340,10 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Objection) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Agreed {
+		s += msgp.StringPrefixSize + len(z.Agreed[za0001])
+	}
 	return
 }
 
@@ -15784,6 +16037,153 @@ func (z *ReportRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RerunReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
+	for za0002 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0002])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Forerun, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Missing")
+		return
+	}
+	if cap(z.Missing) >= int(zb0003) {
+		z.Missing = (z.Missing)[:zb0003]
+	} else {
+		z.Missing = make([]common.Hash, zb0003)
+	}
+	for za0002 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0002])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RerunRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wanted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o = msgp.AppendBytes(o, z.Code[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Wanted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	if cap(z.Code) >= int(zb0002) {
+		z.Code = (z.Code)[:zb0002]
+	} else {
+		z.Code = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Code {
+		z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Code", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunRequest) Msgsize() (s int) {
+	s = 1 + z.Wanted.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += msgp.BytesPrefixSize + len(z.Code[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Resend) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -17142,6 +17542,34 @@ func (z *RunRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RunState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RunState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RunState) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RunSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -17214,6 +17642,154 @@ func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RunSummary) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + z.Extra.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RunsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Read))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Forerun, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+		z.Read = entry.Position(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RunsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RunsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wanted)))
+	for za0001 := range z.Wanted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Wanted[za0001].Position))
+		o = msgp.AppendUint8(o, uint8(z.Wanted[za0001].Detail))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	if cap(z.Wanted) >= int(zb0002) {
+		z.Wanted = (z.Wanted)[:zb0002]
+	} else {
+		z.Wanted = make([]WantedRun, zb0002)
+	}
+	for za0001 := range z.Wanted {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wanted", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted", za0001, "Position")
+				return
+			}
+			z.Wanted[za0001].Position = entry.Position(zb0004)
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted", za0001, "Detail")
+				return
+			}
+			z.Wanted[za0001].Detail = Detail(zb0005)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RunsRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (17 + msgp.Uint64Size + msgp.Uint8Size))
 	return
 }
 
@@ -23386,6 +23962,56 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WantedRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint8(o, uint8(z.Detail))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WantedRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		z.Detail = Detail(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WantedRun) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
