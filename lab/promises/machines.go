@@ -48,7 +48,7 @@ type site struct {
 func (s *stage) launchMachines(file *cluster.File, shape cluster.Shape, config launch.Config) (err error) {
 	list, subnet := "", fmt.Sprintf("127.%d.%d.", 200+rand.IntN(50), rand.IntN(250))
 	for i := range 9 {
-		list += fmt.Sprintf("%s%d zone=zone-%d %s\n", subnet, i+1, i%3, []string{"sequencer gateway", "host relay lane history"}[min(i/3, 1)])
+		list += fmt.Sprintf("%s%d zone=zone-%d %s\n", subnet, i+1, i%3, []string{"sequencer gateway", "host relay lane forerunner history"}[min(i/3, 1)])
 	}
 	if file.Machines, err = deploy.ParseMachines(list); err != nil {
 		return err

@@ -93,6 +93,10 @@ func TestReceiptsOutlastHistorysStore(t *testing.T) { // two nodes that share a 
 	runRandom(t, 5, options{rounds: 2, faults: []string{"store-away"}, retention: 4 * time.Second}, oldReceipts)
 }
 
+func TestForerunnersAreStruck(t *testing.T) {
+	kept(t, performed(t, must(chosen("forerunners"))[0], 1, options{clients: clients{scale: 0.5}}))
+}
+
 // The record is of the form for separate machines. Its network has had another load before, and loses its leader meanwhile.
 func TestALoadOnANetworkThatOthersBreak(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Gateways: 2}})
