@@ -181,23 +181,19 @@ type unreliable struct {
 	f *forerunner
 }
 
-func (x unreliable) RunWithin(budget uint64, work *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
-	o, overBudget := x.Executor.RunWithin(budget, work, msg, library)
-	f, claims := x.f, work.Entry.Claims
-	wrong := slices.IndexFunc(claims, func(c entry.Claim) bool { return c.Write && c.Kind == entry.Storage })
-	if !f.errs || o == nil || o.Verdict == entry.Void || wrong < 0 {
+func (x unreliable) Draft(budget uint64, work *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
+	o, overBudget := x.Executor.Draft(budget, work, msg, library)
+	f := x.f
+	if !f.errs || o == nil || o.Verdict == entry.Void {
 		return o, overBudget
+	}
+	wrong := slices.IndexFunc(o.Changes, func(c entry.Change) bool { return c.Key.Kind == entry.Storage })
+	if wrong < 0 {
+		return o, false
 	}
 	f.w.mark("fault: a forerunner computes wrongly", f, o.Position)
 	f.errs, f.hasErred, f.wrongUntil = false, true, f.starts()+1
-	after := slices.Clone(work.Inputs)
-	for i := range claims {
-		if change := o.Find(&claims[i].Key); change != nil {
-			after[i] = change.After
-		}
-	}
-	after[wrong][31] ^= 1 << slices.Index(f.w.forerunners, f) // no two are wrong in the same way
-	o.Changes, o.Outputs = work.Changes(after, false), work.Entry.PackOutputs(after)
+	o.Changes[wrong].After[31] ^= 1 << slices.Index(f.w.forerunners, f) // no two are wrong in the same way
 	return o, false
 }
 

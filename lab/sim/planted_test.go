@@ -46,7 +46,7 @@ var planted = []struct {
 		"case r.isFinal.Load() && (r.isForeseen.Load() && r.foreseen.give(&found, claim) || r.effects.give(&found, claim)):"}})},
 	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "worker.go", "a.early.Doomed == on.Doomed && ", ""}}},
 	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.from == nil || in.writer >= n.position {\n\t\t\tg.strand(n)", "in.from == nil {\n\t\t\tj.inputs = nil\n\t\t\tg.push(&g.read, n)"}}},
-	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "w.work.Doomed = told.verdict == entry.Void; ", ""}}},
+	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "j.work.Doomed = told.verdict == entry.Void; ", ""}}},
 	{"a forerunner keeps its runs after a settlement has differed", "forerunner", edits{{aheadCore + "ahead.go", "f.Differed = n.position\n\t\tf.startAfter(f.last.Position)", ""}}},
 	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},

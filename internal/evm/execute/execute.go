@@ -67,6 +67,15 @@ func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.
 
 // RunWithin is Run, but stops without an outcome if that needs more than a budget of gas. 0 is no budget.
 func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, library Library) (_ *entry.Outcome, overBudget bool) {
+	o, overBudget := x.Draft(budget, t, msg, library)
+	if o != nil {
+		x.Complete(t, o)
+	}
+	return o, overBudget
+}
+
+// Draft is RunWithin, but leaves out the outcome's Digest, Inputs and Outputs. So the next entry of a chain need not wait for those.
+func (x *Executor) Draft(budget uint64, t *entry.Work, msg *evm.Message, library Library) (_ *entry.Outcome, overBudget bool) {
 	e := t.Entry
 	s := &x.state
 	s.reset(t, library)
@@ -116,9 +125,19 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	if s.gaveUp {
 		return nil, false
 	}
-	o.Digest = x.digest(*o, e.Rules)
-	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
+}
+
+// Complete adds the rest to an outcome that any executor has drafted.
+func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
+	e, after, changes := t.Entry, append(x.state.after[:0], t.Inputs...), o.Changes
+	for i := 0; i < len(e.Claims) && o.Verdict != entry.Void; i++ {
+		if e.Claims[i].Write {
+			after[i], changes = changes[0].After, changes[1:]
+		}
+	}
+	o.Digest, x.state.after = x.digest(*o, e.Rules), after
+	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.

@@ -309,9 +309,9 @@ type stalling struct {
 	hasStalled bool
 }
 
-func (x *stalling) RunWithin(budget uint64, w *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
+func (x *stalling) Draft(budget uint64, w *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
 	x.hasStalled = budget == 0
-	return x.Executor.RunWithin(budget, w, msg, library)
+	return x.Executor.Draft(budget, w, msg, library)
 }
 
 func TestItFetchesCodeAndSkipsAnEntryWhoseCodeIsLost(t *testing.T) {
@@ -347,7 +347,7 @@ func TestNewCodeComesFromItsCreatorsRun(t *testing.T) {
 // crashing is an executor whose EVM panics.
 type crashing struct{ ahead.Executor }
 
-func (crashing) RunWithin(uint64, *entry.Work, *evm.Message, execute.Library) (*entry.Outcome, bool) {
+func (crashing) Draft(uint64, *entry.Work, *evm.Message, execute.Library) (*entry.Outcome, bool) {
 	return nil, false
 }
 

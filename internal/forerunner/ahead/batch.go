@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/attempt/cache"
@@ -34,10 +35,10 @@ func Decode(packed *entry.PackedBatch, codes cache.Codes) (_ *Batch, err error) 
 		if n.job, err = decodeJob(packed, i); err != nil {
 			return nil, fmt.Errorf("an entry of batch %d: %w", h.Seq, err)
 		}
-		if n.position = n.job.entry.Position; n.position != h.Last-entry.Position(len(b.nodes)-1-i) {
+		if n.position = n.job.work.Entry.Position; n.position != h.Last-entry.Position(len(b.nodes)-1-i) {
 			return nil, fmt.Errorf("batch %d has position %d out of turn", h.Seq, n.position)
 		}
-		n.bytes = nodeBytes + n.job.entry.Size()
+		n.bytes = nodeBytes + n.job.work.Entry.Size()
 	}
 	for i := range b.settled {
 		if b.settled[i], err = packed.Settled[i].UnpackNote(); err != nil {
@@ -55,7 +56,7 @@ func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &job{entry: e, mostGas: 1}
+	j := &job{work: entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims))}, mostGas: 1}
 	if tx, err := evm.Decode(e.Raw, e.Sender); err == nil { // a step of a move holds none
 		tx.Delegations = e.Delegations
 		j.message, j.mostGas = &tx.Message, cmp.Or(e.GasClaim, tx.Gas, 1)
@@ -64,6 +65,7 @@ func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
 
 	count := min(e.Previous, 1)
 	for i := range e.Claims {
+		j.work.Inputs[i] = e.Claims[i].Value
 		count += min(e.Claims[i].Writer, 1)
 	}
 	j.inputs = make([]input, 0, count)

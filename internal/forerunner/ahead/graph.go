@@ -34,13 +34,15 @@ type graph struct {
 	// Entries that others have released go ahead of those that have just been read: more is likely to wait for them.
 	// A queue may also hold entries that have been settled meanwhile.
 	released, read, heavy step.FIFO[*node]
-	readyGas              uint64 // of the ready entries in released and read
+	// drafts are final, and their runs have yet to be packed. Workers that follow chains have left that to others.
+	drafts   []*node
+	readyGas uint64 // of the ready entries in released and read
 
 	lightWorkers, heavyWorkers int
 	// freeWorkers are the light ones that will soon take what is ready: they are not following a chain, and their runs are quick.
 	freeWorkers int
 
-	returned    []*node // to the loop: they lack code, are stuck or are final
+	returned    []*node // to the loop: they lack code, are stuck, or are final and have been told
 	collections uint64  // how often the loop has taken those
 	isAbandoned bool
 }
@@ -146,7 +148,6 @@ func (g *graph) strand(n *node) {
 // the one that is likeliest to be the next on its hottest key, and returns that for the caller to take or push.
 func (g *graph) release(n *node) (heir *node) {
 	g.move(n, final)
-	g.returned = append(g.returned, n)
 	var best int32
 	for in := n.waiting; in != nil; in = n.waiting {
 		reader, score := in.reader, in.count
@@ -174,6 +175,7 @@ func (g *graph) release(n *node) (heir *node) {
 func (g *graph) end(n *node, e effects) {
 	n.effects = e
 	n.told.Store(uint32(protocol.RunSkipped))
+	g.returned = append(g.returned, n)
 	if heir := g.release(n); heir != nil {
 		g.push(&g.released, heir)
 	}
@@ -184,7 +186,7 @@ func (g *graph) end(n *node, e effects) {
 func (g *graph) settle(n *node, s *entry.Settlement) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	e := n.job.entry
+	e := n.job.work.Entry
 	tellsAll := e.IsStep() || !s.IsBare() && e.Claims.AreAllWrites(s.Outputs)
 	if n.stage == running || n.stage == final || n.stage != stuck && !tellsAll {
 		return false
@@ -242,7 +244,7 @@ func (g *graph) longestWait() (since time.Duration, waits bool) {
 
 // lacking returns how many more workers of each kind are wanted.
 func (g *graph) lacking() (light, heavy int) {
-	free := min(int((g.readyGas+gasPerWorker-1)/gasPerWorker), g.cores)
+	free := min(max(int((g.readyGas+gasPerWorker-1)/gasPerWorker), min(len(g.drafts), 1)), g.cores)
 	light = min(free-g.freeWorkers, (1+busyPerCore)*g.cores-g.lightWorkers)
 	if first(&g.heavy) != nil {
 		heavy = min(g.heavy.Len(), max(g.cores/4, 1)-g.heavyWorkers)

@@ -64,18 +64,18 @@ func (n *node) size() int {
 
 // A job is what it takes to run an entry.
 type job struct {
-	entry   *entry.Entry
-	message *evm.Message // nil if the entry holds no transaction
-	inputs  []input      // one for each stamped writer, and for the sender's previous attempt
-	mostGas uint64       // that it can take of a core for light entries, and never 0
+	work    entry.Work     // its Inputs are the witnesses until a worker has gathered the rest
+	outcome *entry.Outcome // as drafted
+	message *evm.Message   // nil if the entry holds no transaction
+	inputs  []input        // one for each stamped writer, and for the sender's previous attempt
+	mostGas uint64         // that it can take of a core for light entries, and never 0
 
 	awaits  int32 // the writers that are not final
 	readyAt time.Duration
 
-	isHeavy        bool
-	lackingCode    []protocol.CodeRef
-	hasFetchedCode bool
-	wasStuck       bool
+	isHeavy     bool
+	lackingCode []protocol.CodeRef
+	wasStuck    bool
 }
 
 // An input is one that an entry takes from an earlier one.
