@@ -181,7 +181,9 @@ func (f *Forerunner) takeBack(n *node) {
 			f.graph.settle(n, s)
 		}
 	case final:
-		f.count(n)
+		if f.count(n); n.state() == protocol.RunDone {
+			n.job.recycle()
+		}
 		n.isCollected, n.settlement, n.job = true, nil, nil
 		f.window.resize(n, n.size())
 		if s != nil {

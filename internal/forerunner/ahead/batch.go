@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -52,24 +52,20 @@ func Decode(packed *entry.PackedBatch, codes cache.Codes) (_ *Batch, err error) 
 }
 
 func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
-	e, err := packed.Entry(i)
-	if err != nil {
+	j := spareJobs.Get().(*job)
+	e := j.work.Entry
+	if err := packed.EntryInto(i, e); err != nil {
 		return nil, err
 	}
-	j := &job{work: entry.Work{Entry: e, Inputs: make([]common.Hash, len(e.Claims))}, mostGas: 1}
+	j.work.Inputs, j.mostGas = packing.Resize(j.work.Inputs, len(e.Claims)), 1
 	if tx, err := evm.Decode(e.Raw, e.Sender); err == nil { // a step of a move holds none
 		tx.Delegations = e.Delegations
 		j.message, j.mostGas = &tx.Message, cmp.Or(e.GasClaim, tx.Gas, 1)
 	}
 	j.isHeavy, j.mostGas = e.GasClaim > lightGas, min(j.mostGas, lightGas)
 
-	count := min(e.Previous, 1)
 	for i := range e.Claims {
 		j.work.Inputs[i] = e.Claims[i].Value
-		count += min(e.Claims[i].Writer, 1)
-	}
-	j.inputs = make([]input, 0, count)
-	for i := range e.Claims {
 		if writer := e.Claims[i].Writer; writer != 0 {
 			j.inputs = append(j.inputs, input{writer: writer, claim: int32(i)})
 		}

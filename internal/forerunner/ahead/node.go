@@ -1,6 +1,7 @@
 package ahead
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -76,6 +77,21 @@ type job struct {
 	isHeavy     bool
 	lackingCode []protocol.CodeRef
 	wasStuck    bool
+}
+
+// Jobs are used again, since fresh memory is slow to touch. Those of more than mostSpareClaims are rare, and are not.
+var spareJobs = sync.Pool{New: func() any { return &job{work: entry.Work{Entry: new(entry.Entry)}} }}
+
+const mostSpareClaims = 128
+
+// recycle takes the job of an entry that has been run. All its writers are final, so none of them lists its inputs.
+func (j *job) recycle() {
+	if e := j.work.Entry; cap(e.Claims) <= mostSpareClaims {
+		clear(j.inputs)
+		e.Raw = nil
+		*j = job{work: entry.Work{Entry: e, Inputs: j.work.Inputs}, inputs: j.inputs[:0]}
+		spareJobs.Put(j)
+	}
 }
 
 // An input is one that an entry takes from an earlier one.
