@@ -140,6 +140,14 @@ func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 }
 
+// SumOfOwn is Sum for a whole outcome that this process has just computed. It saves digesting that a second time.
+func (x *Executor) SumOfOwn(t *entry.Work, o *entry.Outcome) uint64 {
+	if t.Entry.Rules.Has(compat.DigestWithoutGroups) {
+		return x.SumByDigest(t, o)
+	}
+	return x.Sum(t, o)
+}
+
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.
 func reasonOf(r *evm.Result, rules compat.Version) []byte {
 	if r.Err == evm.ErrExecutionReverted || !rules.Has(compat.OnlyRevertOutput) {
