@@ -52,9 +52,6 @@ func (m codeMap) Add(hash common.Hash, code []byte) (evicted bool) {
 
 func (w *world) newForerunner() {
 	f := &forerunner{keptBytes: 64 << 20}
-	if w.scenario == storm && w.chance(0.2) {
-		f.keptBytes = 32 << 10
-	}
 	f.node = w.newNode(fmt.Sprint("forerunner-", len(w.forerunners)), f)
 	f.connects = true
 	w.forerunners = append(w.forerunners, f)
@@ -197,7 +194,7 @@ func (x unreliable) Draft(budget uint64, work *entry.Work, msg *evm.Message, lib
 	return o, false
 }
 
-// strikeForerunner has one restart, freeze, lag, lose its code or compute wrongly.
+// strikeForerunner has one restart, freeze, lag, lose its memory or its code, or compute wrongly.
 func (w *world) strikeForerunner() {
 	if len(w.forerunners) == 0 {
 		return
@@ -215,6 +212,10 @@ func (w *world) strikeForerunner() {
 			w.mark("fault: a forerunner's cores are slow", f)
 			f.isSlow = true
 			w.later(func() { f.isSlow = false })
+		},
+		func() {
+			f.keptBytes = 32 << 10
+			w.crash("a forerunner, which returns with little memory", f.node)
 		},
 		func() { clear(f.codes) },
 		func() { f.errs = true },
