@@ -19,18 +19,6 @@ func (f *forerunner) status() (s status) {
 	return s
 }
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("weft_forerunner_"+name, help, labels, nil)
-}
-
-var (
-	entries  = describe("entries_total", "Entries that it has run, has had to skip, or has found settled before their turn.", "fate")
-	heavy    = describe("heavy_runs_total", "Runs that it has made on its cores for heavy entries.")
-	restarts = describe("restarts_total", "Times that it has dropped its runs: after a gap in what it read, with its cores far behind, or because a settlement differed.", "why")
-	position = describe("position", "The last position that it has read.")
-	kept     = describe("kept_bytes", "Memory of the entries and runs that it keeps.")
-)
-
 // export tells operators what the forerunner is doing.
 func (f *forerunner) export() {
 	f.env.OnHealth(func(health *protocol.HealthReply) {
@@ -44,19 +32,19 @@ func (f *forerunner) export() {
 		}
 	})
 	f.env.MeasureLoop("forerunner", f.Busy)
-	f.env.OnScrape(func(metrics chan<- prometheus.Metric) {
-		s := f.status()
-		count := func(desc *prometheus.Desc, value uint64, label ...string) {
-			metrics <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(value), label...)
-		}
-		count(entries, s.Ran, "ran")
-		count(entries, s.Skipped, "skipped")
-		count(entries, s.Late, "late")
-		count(heavy, s.Heavy)
-		count(restarts, s.Gaps, "gap")
-		count(restarts, s.Overloads, "overload")
-		count(restarts, s.Differences, "difference")
-		metrics <- prometheus.MustNewConstMetric(position, prometheus.GaugeValue, float64(s.last.Position))
-		metrics <- prometheus.MustNewConstMetric(kept, prometheus.GaugeValue, float64(s.keptBytes))
-	})
+	gauge := func(name, help string, value func(status) float64) {
+		f.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_forerunner_" + name, Help: help}, func() float64 { return value(f.status()) })
+	}
+	gauge("position", "The last position that it has read.", func(s status) float64 { return float64(s.last.Position) })
+	gauge("kept_bytes", "Memory of the entries and runs that it keeps.", func(s status) float64 { return float64(s.keptBytes) })
+	counter := func(name, help string, count func(status) uint64) {
+		f.env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_forerunner_" + name + "_total", Help: help}, func() float64 { return float64(count(f.status())) })
+	}
+	counter("runs", "Entries that it has run.", func(s status) uint64 { return s.Ran })
+	counter("heavy_runs", "Those of them that it has run on its cores for heavy entries.", func(s status) uint64 { return s.Heavy })
+	counter("skipped", "Entries that it could not run, for lack of an input or of code.", func(s status) uint64 { return s.Skipped })
+	counter("late", "Entries that were settled before their turn.", func(s status) uint64 { return s.Late })
+	counter("gaps", "Times that it has started again because it had left out batches.", func(s status) uint64 { return s.Gaps })
+	counter("overloads", "Times that it has started again because its cores were far behind.", func(s status) uint64 { return s.Overloads })
+	counter("differences", "Times that it has started again because a settlement differed from its own run.", func(s status) uint64 { return s.Differences })
 }

@@ -34,7 +34,7 @@ func forerunnerFaults(s *stage) {
 
 // expectForerunnersAtWork waits until each has run more entries.
 func (s *stage) expectForerunnersAtWork() {
-	const ran, wanted = `weft_forerunner_entries_total{fate="ran"}`, 50
+	const ran, wanted = "weft_forerunner_runs_total", 50
 	deadline := time.Now().Add(patience)
 	for _, p := range s.do(launch.Status, s.role(cluster.Forerunner)...) {
 		before, more := metric(p, ran), 0
