@@ -12,15 +12,17 @@ import (
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/internal/platform/workers"
 )
 
 const (
 	// Another relay is asked too once the first has taken several times as long as it last did. Even an idle log has a batch for each block.
 	patienceFactor  = 4
 	longestPatience = 3 * entry.BlockInterval
-	// The loop may have batchesAhead to take before more are decoded.
-	batchesAhead = 16
-	retryPause   = 100 * time.Millisecond
+	// One core decodes about pieceBytes of a page, which takes it 400 µs. The loop may have piecesAhead to take before more are decoded.
+	pieceBytes  = 32 << 10
+	piecesAhead = 16
+	retryPause  = 100 * time.Millisecond
 )
 
 // follow gives the log to the core, from its newest batch on, until the context ends or the log has rules that this binary does not know.
@@ -48,43 +50,84 @@ type page struct {
 
 // tail fetches each page while the one before is decoded. It returns nil once no relay has news, since the log may then have gone back.
 func (f *forerunner) tail(ctx context.Context, cursor *ahead.Cursor) error {
-	pages, untaken := make(chan page, 1), make(chan struct{}, batchesAhead)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	pages := make(chan page, 1)
 	fetch := func(patience time.Duration) {
 		asked := loop.Now()
 		peers.Go(ctx, f.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: cursor.After}, patience, func(reply *protocol.TailReply, err error) {
 			pages <- page{reply, loop.Now() - asked, err}
 		})
 	}
+	d := newDecoder(f, fail)
+	defer d.wait()
 	for fetch(longestPatience); ; {
-		var p page
 		select {
-		case p = <-pages:
-		case <-ctx.Done():
-			return nil
-		}
-		if p.err != nil || len(p.Batches) == 0 {
-			return p.err
-		}
-		cursor.Advance(loop.Now(), len(p.Batches), p.End)
-		fetch(min(max(patienceFactor*p.took, peers.Patience), longestPatience))
-		for _, compressed := range p.Batches {
-			b, err := f.decode(compressed)
-			if err != nil {
-				return err
+		case p := <-pages:
+			if p.err != nil || len(p.Batches) == 0 {
+				return p.err
 			}
-			untaken <- struct{}{}
-			f.Post(func() {
-				f.core.Take(b)
-				<-untaken
-			})
+			cursor.Advance(loop.Now(), len(p.Batches), p.End)
+			fetch(min(max(patienceFactor*p.took, peers.Patience), longestPatience))
+			d.take(p.Batches)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func (f *forerunner) decode(compressed entry.CompressedBatch) (*ahead.Batch, error) {
-	packed, err := compressed.Parse()
-	if err != nil {
-		return nil, err
+// A decoder decodes batches on several cores, since one is too few for a busy log, and gives them to the loop in order.
+type decoder struct {
+	*forerunner
+	fail    func(error)
+	untaken chan struct{} // has an element for each piece that the loop has yet to take
+	posted  chan struct{} // closes when the last piece has gone to the loop
+}
+
+func newDecoder(f *forerunner, fail func(error)) *decoder {
+	d := &decoder{forerunner: f, fail: fail, untaken: make(chan struct{}, piecesAhead), posted: make(chan struct{})}
+	close(d.posted)
+	return d
+}
+
+func (d *decoder) wait() { <-d.posted }
+
+// take waits while the loop is behind. It decodes the last piece itself, so a quiet log wakes no other core.
+func (d *decoder) take(batches entry.CompressedBatches) {
+	for len(batches) > 0 {
+		count := 0
+		for size := 0; count < len(batches) && size < pieceBytes; count++ {
+			size += len(batches[count])
+		}
+		piece, turn, posted := batches[:count], d.posted, make(chan struct{})
+		batches, d.posted = batches[count:], posted
+		if d.untaken <- struct{}{}; len(batches) > 0 {
+			workers.Go(func() { d.decode(piece, turn, posted) })
+		} else {
+			d.decode(piece, turn, posted)
+		}
 	}
-	return ahead.Decode(packed, f.codes)
+}
+
+func (d *decoder) decode(piece entry.CompressedBatches, turn <-chan struct{}, posted chan<- struct{}) {
+	defer close(posted)
+	batches := make([]*ahead.Batch, len(piece))
+	for i, compressed := range piece {
+		packed, err := compressed.Parse()
+		if err == nil {
+			batches[i], err = ahead.Decode(packed, d.codes)
+		}
+		if err != nil {
+			d.fail(err)
+			batches = batches[:i]
+			break
+		}
+	}
+	<-turn
+	d.Post(func() {
+		for _, b := range batches {
+			d.core.Take(b)
+		}
+		<-d.untaken
+	})
 }
