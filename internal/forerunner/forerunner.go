@@ -107,7 +107,9 @@ func start(ctx context.Context, env *node.Env, share int) *forerunner {
 			reply(nil, rpc.Errorf(rpc.Invalid, "%d runs are more than the %d that one request may name", len(request.Wanted), protocol.MostRuns))
 			return
 		}
-		f.Post(func() { f.core.Ask(request, func(runs *protocol.RunsReply) { reply(runs, nil) }) })
+		f.Post(func() {
+			f.core.Ask(request, func(runs *protocol.RunsReply) { f.Later(func() { reply(runs, nil) }) }) // another core encodes it
+		})
 	})
 	f.export()
 	return f

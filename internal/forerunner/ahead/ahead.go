@@ -181,9 +181,7 @@ func (f *Forerunner) takeBack(n *node) {
 			f.graph.settle(n, s)
 		}
 	case final:
-		if f.count(n); n.state() == protocol.RunDone {
-			n.job.recycle()
-		}
+		f.count(n)
 		n.isCollected, n.settlement, n.job = true, nil, nil
 		f.window.resize(n, n.size())
 		if s != nil {
@@ -195,10 +193,10 @@ func (f *Forerunner) takeBack(n *node) {
 func (f *Forerunner) count(n *node) {
 	switch {
 	case n.state() == protocol.RunDone:
-		if f.Counts.Ran++; n.job.isHeavy {
+		if f.Counts.Ran++; n.isHeavy {
 			f.Counts.Heavy++
 		}
-	case n.job.wasStuck:
+	case n.wasStuck:
 		f.Counts.Skipped++
 	default:
 		f.Counts.Late++

@@ -429,10 +429,10 @@ func TestAQuestionWaitsForItsEntriesButNotForLong(t *testing.T) {
 	b.pass(10 * time.Millisecond)
 	b.call(1, counter, 0)
 	b.read()
-	if b.work(); first.Runs == nil || both.Runs != nil || b.Flush() != b.clock.Now()+protocol.RunsGather {
+	if b.work(); first.Runs == nil || both.Runs != nil || b.Flush() > b.clock.Now()+protocol.RunsGather {
 		t.Fatalf("right after the run it has told %+v and %+v", first, both)
 	}
-	if b.pass(protocol.RunsGather); both.Runs == nil || later.Runs != nil || b.Flush() != protocol.RunsPatience {
+	if b.pass(protocol.RunsGather); both.Runs == nil || later.Runs != nil || b.Flush() > protocol.RunsPatience {
 		t.Fatalf("a moment later it has told %+v and %+v", both, later)
 	}
 	if b.pass(protocol.RunsPatience); later.Runs[0].State != pending || later.Read != 1 {

@@ -38,7 +38,7 @@ func Decode(packed *entry.PackedBatch, codes cache.Codes) (_ *Batch, err error) 
 		if n.position = n.job.work.Entry.Position; n.position != h.Last-entry.Position(len(b.nodes)-1-i) {
 			return nil, fmt.Errorf("batch %d has position %d out of turn", h.Seq, n.position)
 		}
-		n.bytes = nodeBytes + n.job.work.Entry.Size()
+		n.bytes, n.isHeavy = nodeBytes+n.job.work.Entry.Size(), n.job.work.Entry.GasClaim > lightGas
 	}
 	for i := range b.settled {
 		if b.settled[i], err = packed.Settled[i].UnpackNote(); err != nil {
@@ -62,7 +62,7 @@ func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
 		tx.Delegations = e.Delegations
 		j.message, j.mostGas = &tx.Message, cmp.Or(e.GasClaim, tx.Gas, 1)
 	}
-	j.isHeavy, j.mostGas = e.GasClaim > lightGas, min(j.mostGas, lightGas)
+	j.mostGas = min(j.mostGas, lightGas)
 
 	for i := range e.Claims {
 		j.work.Inputs[i] = e.Claims[i].Value

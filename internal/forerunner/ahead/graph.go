@@ -91,7 +91,7 @@ func (g *graph) link(n *node, earlier *window) {
 
 func (g *graph) push(light *step.FIFO[*node], n *node) {
 	n.stage, n.job.readyAt = ready, time.Duration(g.now.Load())
-	if n.job.isHeavy {
+	if n.isHeavy {
 		g.heavy.Push(n)
 	} else {
 		light.Push(n)
@@ -130,7 +130,7 @@ func (g *graph) move(n *node, to stage) {
 	if n.stage == final {
 		panic("ahead: a final entry is changed")
 	}
-	if n.stage == ready && !n.job.isHeavy {
+	if n.stage == ready && !n.isHeavy {
 		g.readyGas -= n.job.mostGas
 	}
 	n.stage = to
@@ -139,7 +139,7 @@ func (g *graph) move(n *node, to stage) {
 // strand takes an entry that can't be run.
 func (g *graph) strand(n *node) {
 	g.move(n, stuck)
-	n.job.wasStuck = true
+	n.wasStuck = true
 	n.told.Store(uint32(protocol.RunSkipped))
 	g.returned = append(g.returned, n)
 }
@@ -161,7 +161,7 @@ func (g *graph) release(n *node) (heir *node) {
 		if reader.waiting != nil {
 			score += entry.MaxClaims
 		}
-		if score >= best && !reader.job.isHeavy {
+		if score >= best && !reader.isHeavy {
 			heir, reader, best = reader, heir, score
 		}
 		if reader != nil {
@@ -186,9 +186,12 @@ func (g *graph) end(n *node, e effects) {
 func (g *graph) settle(n *node, s *entry.Settlement) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if n.stage == running || n.stage == final {
+		return false
+	}
 	e := n.job.work.Entry
 	tellsAll := e.IsStep() || !s.IsBare() && e.Claims.AreAllWrites(s.Outputs)
-	if n.stage == running || n.stage == final || n.stage != stuck && !tellsAll {
+	if n.stage != stuck && !tellsAll {
 		return false
 	}
 	g.end(n, effectsIn(s, e.Claims))

@@ -27,7 +27,9 @@ type node struct {
 	told atomic.Uint32
 	run  run
 
-	job *job // nil once it is collected
+	job      *job // nil once it has been packed, or collected
+	isHeavy  bool
+	wasStuck bool
 
 	// Only the loop uses the rest.
 	settlement  *entry.Settlement // that has come, and has yet to be used
@@ -74,9 +76,7 @@ type job struct {
 	awaits  int32 // the writers that are not final
 	readyAt time.Duration
 
-	isHeavy     bool
 	lackingCode []protocol.CodeRef
-	wasStuck    bool
 }
 
 // Jobs are used again, since fresh memory is slow to touch. Those of more than mostSpareClaims are rare, and are not.

@@ -1,6 +1,7 @@
 package ahead
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -9,8 +10,12 @@ import (
 	"weft.dev/weft/internal/platform/step"
 )
 
-// While questions about mostAwaited entries are open, any other is answered at once.
-const mostAwaited = 1 << 17
+const (
+	// While questions about mostAwaited entries are open, any other is answered at once.
+	mostAwaited = 1 << 17
+	// A question is searched for its first run at most once in searchEvery, since a busy loop steps far more often.
+	searchEvery = protocol.RunsGather / 2
+)
 
 // Ask has a later Flush answer a request, as protocol.Runs describes. The reply's bytes must not be changed.
 func (f *Forerunner) Ask(request *protocol.RunsRequest, reply func(*protocol.RunsReply)) {
@@ -32,8 +37,9 @@ type question struct {
 	reply  func(*protocol.RunsReply)
 	dueAt  time.Duration
 	// known counts the first of wanted, up to one that is pending.
-	known   int
-	hasNews bool // any of wanted has ceased to be pending
+	known    int
+	hasNews  bool          // any of wanted has ceased to be pending
+	searchAt time.Duration // the earliest time for the next search for one
 }
 
 // answer answers the questions that are due, and returns when the next is.
@@ -41,8 +47,8 @@ func (qs *questions) answer(w *window, now time.Duration) (next time.Duration) {
 	next = step.Never
 	open := qs.open[:0]
 	for _, q := range qs.open {
-		if q.look(w, now); q.known < len(q.wanted) && now < q.dueAt {
-			open, next = append(open, q), min(next, q.dueAt)
+		if again := q.look(w, now); q.known < len(q.wanted) && now < q.dueAt {
+			open, next = append(open, q), min(next, q.dueAt, again)
 			continue
 		}
 		qs.awaited -= len(q.wanted)
@@ -53,15 +59,21 @@ func (qs *questions) answer(w *window, now time.Duration) (next time.Duration) {
 	return next
 }
 
-func (q *question) look(w *window, now time.Duration) {
+// look returns when to look again, even if nothing happens meanwhile.
+func (q *question) look(w *window, now time.Duration) time.Duration {
 	for q.known < len(q.wanted) && w.stateOf(q.wanted[q.known].Position) != protocol.RunPending {
 		q.known++
 	}
-	for i := 0; !q.hasNews && i < len(q.wanted); i++ {
-		if q.hasNews = w.stateOf(q.wanted[i].Position) != protocol.RunPending; q.hasNews {
-			q.dueAt = min(q.dueAt, now+protocol.RunsGather)
-		}
+	switch {
+	case q.hasNews:
+	case q.known == 0 && now < q.searchAt:
+		return q.searchAt
+	case slices.ContainsFunc(q.wanted, func(want protocol.WantedRun) bool { return w.stateOf(want.Position) != protocol.RunPending }):
+		q.hasNews, q.dueAt = true, min(q.dueAt, now+protocol.RunsGather)
+	default:
+		q.searchAt = now + searchEvery
 	}
+	return step.Never
 }
 
 func (w *window) stateOf(p entry.Position) protocol.RunState {

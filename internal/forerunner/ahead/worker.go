@@ -169,12 +169,12 @@ func (w *Worker) draft(x Executor, n *node) (_ stage, gas uint64) {
 		return stuck, 0
 	}
 	var budget uint64
-	if !j.isHeavy {
+	if !n.isHeavy {
 		budget = lightGas
 	}
 	o, overBudget := x.Draft(budget, &j.work, j.message, w.library)
 	if overBudget {
-		j.isHeavy = true
+		n.isHeavy = true
 		return ready, budget
 	}
 	if o != nil {
@@ -202,6 +202,8 @@ func (w *Worker) pack(x Executor, n *node) {
 	w.buffer = o.AppendRun(w.buffer)
 	n.run.sum, n.run.checksums, n.run.packed = x.SumOfOwn(work, o), o.Checksums(), bytes.Clone(w.buffer)
 	n.told.Store(uint32(protocol.RunDone))
+	n.job.recycle()
+	n.job = nil
 }
 
 // gather fills in the work of an entry whose writers are final, and reports whether they have given all its inputs.
