@@ -533,10 +533,14 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
 | [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
 | [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | open: [known issue](../docs/known-issues.md) |
-| [553](bug-553-another-networks-cluster-file.md) | A recovery takes another network's cluster file, if the genesis is the same | open: [known issue](../docs/known-issues.md) |
+| [553](bug-553-another-networks-cluster-file.md) | A recovery took another network's cluster file, if the genesis was the same | fixed |
 | [554](bug-554-an-idle-store-kept-an-old-proof.md) | An idle archive host's disk kept an old proof, so a recovery without history could not link it | fixed |
 | [555](bug-555-answers-for-the-old-chain.md) | An imported network answered for the old chain: its hashes from EIP-2935's contract, and no logs from block 0 | fixed |
 | [556](bug-556-two-readers-of-a-genesis.md) | The cluster file and an import read accounts differently, and neither as go-ethereum does | fixed |
+| [557](bug-557-a-missing-field-was-zero.md) | A missing field of an authorization was read as zero, so an estimate left the delegation out | fixed |
+| [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
+| [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
+| [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
 
 ## Earlier bugs
 
@@ -665,7 +669,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | While predictions kept being wrong, a long chain was confirmed one round trip at a time, with 30 questions about each attempt | Every question assumed the predicted inputs again. After four, the host now finds them itself | `weft-lab sim`, seed 4057 when it was found |
 | A slow entry was run again for each repeated question, and its answer always came too late | A speculation did not use the last one on the same inputs | `weft-lab sim`, seed 3986 when it was found |
 | A run that burnt a million gas and was then cut short, as at another gateway's key, cost its client almost nothing | It was charged for its keys alone, since an aborted run did not say how far it had come | `go test ./internal/gateway/txpool -run TestARunThatIsCutShort` |
-| One `eth_simulateV1` with 2 MB of overridden code kept a core for 14 s, and never reached the slow class | The code was hashed again for each of 2,300 calls, and a call is charged by its gas at most | `go test ./internal/gateway/ethapi -run TestOverriddenCode` |
+| One `eth_simulateV1` with 2 MB of overridden code kept a core for 14 s, and never reached the slow class | The code was hashed again for each of 2,300 calls, and a call is charged by its gas at most | `go test ./internal/gateway/ethapi/calls -run TestOverriddenCode` |
 | Cheap calls that read hundreds of keys each could make hosts look up millions a second. Found by reading | Only their time at the gateway was counted | `go test ./internal/gateway/dryrun -run TestCallsPay` |
 | 100 mints a second that were void on purpose made other people's mints wait for 1 to 5 s | Each void spoiled all that had been predicted on top of it, and nothing was charged for that. After a few, others now wait for that client's outcomes instead | `go test ./internal/gateway/txpool -run TestMintsThatAreVoid` |
 | A new client's light call took over a second on a gateway with one core | The slow class always had that core first; and the first question about the sender's nonce was put off by half the time that the call had waited for it | `weft-lab sim`, seed 9281 when it was found |

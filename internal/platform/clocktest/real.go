@@ -10,14 +10,14 @@ import (
 var onTheRealClock = map[string][]string{
 	"They ask the kernel when bytes arrived, whether they were delivered, or whether the client has left.": {
 		"TestAHandshakeWhoseClientHasLeftIsNotMade",
-		"TestAPledgeLapsesIfItsPostLayUnread",
-		"TestAPledgeLapsesIfItsRequestLayBehindAPile",
-		"TestAPromptPledgeHoldsOnASaturatedSocket",
+		"TestAnEffectLapsesIfItsPostLayUnread",
+		"TestAnEffectLapsesIfItsRequestLayBehindAPile",
+		"TestAPromptEffectHoldsOnASaturatedSocket",
 		"TestASendThatLayUnreadIsAbandonedOnceItsSocketIsClosed",
 		"TestASendThatLayUnreadIsSubmittedOnlyIfItsClientStillWaits",
-		"TestNoPledgeHoldsIfItsClientLeavesInTheMiddleOfTheReply",
-		"TestNoPledgeHoldsIfTheLinkToItsClientIsCut",
-		"TestThePledgesOfRepliesThatArriveHold",
+		"TestNoEffectHoldsIfItsClientLeavesInTheMiddleOfTheReply",
+		"TestNoEffectHoldsIfTheLinkToItsClientIsCut",
+		"TestTheEffectsOfRepliesThatArriveHold",
 	},
 	"They test the raw system calls of package rpc, and its alarm.": {
 		"TestAConnectionThatTakesNothingHoldsUpNoOther",
@@ -31,6 +31,7 @@ var onTheRealClock = map[string][]string{
 		"TestFourHundredGroupsFitOnAScreen",
 		"TestTheDemoInABrowser",
 		"TestTheExplorerInABrowser",
+		"TestWhatFailsToLoadIsNotShownAsAFact",
 	},
 	"Writers to a full WebSocket wait for a sync.Mutex. Every reply takes that lock, so it is no wait.Mutex.": {
 		"TestABusySubscriptionLeavesTheSocketsOthersTheirTurn",
