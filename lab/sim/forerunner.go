@@ -26,12 +26,13 @@ type forerunner struct {
 	codes     codeMap
 	keptBytes int
 
-	readDelay   time.Duration // added to each page
-	isSlow      bool          // its cores are
-	errs        bool          // it is to compute an entry wrongly
-	hasErred    bool          // in this life
-	wrongUntil  uint64        // its runs may be wrong while it has started again fewer times than this
-	hasWholeLog bool          // it began this life before the first entry
+	readDelay    time.Duration // added to each page
+	isSlow       bool          // its cores are
+	errs         bool          // it is to compute an entry wrongly
+	hasEverErred bool
+	hasErred     bool   // in this life
+	wrongUntil   uint64 // its runs may be wrong while it has started again fewer times than this
+	hasWholeLog  bool   // it began this life before the first entry
 }
 
 // A toldRun is what a forerunner has told of an entry while nothing was wrong with it.
@@ -58,7 +59,7 @@ func (w *world) newForerunner() {
 }
 
 func (f *forerunner) boot() {
-	*f = forerunner{node: f.node, keptBytes: f.keptBytes, codes: codeMap{}}
+	*f = forerunner{node: f.node, keptBytes: f.keptBytes, hasEverErred: f.hasEverErred, codes: codeMap{}}
 	f.loop = newLoop(f.node, func() time.Duration { return f.core.Flush() })
 	f.core = ahead.New(ahead.Config{Codes: f.codes, Cores: f.w.cores, KeptBytes: f.keptBytes}, &f.loop.clock, f)
 	f.spawn(f.follow)
@@ -189,7 +190,7 @@ func (x unreliable) Draft(budget uint64, work *entry.Work, msg *evm.Message, lib
 		return o, false
 	}
 	f.w.mark("fault: a forerunner computes wrongly", f, o.Position)
-	f.errs, f.hasErred, f.wrongUntil = false, true, f.starts()+1
+	f.errs, f.hasErred, f.hasEverErred, f.wrongUntil = false, true, true, f.starts()+1
 	o.Changes[wrong].After[31] ^= 1 << slices.Index(f.w.forerunners, f) // no two are wrong in the same way
 	return o, false
 }

@@ -39,6 +39,8 @@ func (l Library) Lacking(w *entry.Work) iter.Seq2[common.Address, common.Hash] {
 type Executor struct {
 	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
 	Crash *evm.Result
+	// Miscompute, which only tests set, may change what the EVM has found for an entry.
+	Miscompute func(*entry.Entry, *evm.Result)
 	// Summer gives the checksum of a run.
 	entry.Summer
 
@@ -100,6 +102,9 @@ func (x *Executor) Draft(budget uint64, t *entry.Work, msg *evm.Message, library
 		}
 		if r.OverBudget && !claimBinds {
 			return nil, true
+		}
+		if x.Miscompute != nil && !r.Aborted && !r.OverBudget {
+			x.Miscompute(e, r)
 		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
