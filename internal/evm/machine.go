@@ -113,6 +113,7 @@ type Machine struct {
 	Interprets bool
 
 	isIndependent bool
+	checks        *Checks // see UseChecks
 
 	chainID   uint64
 	evm       *vm.EVM
@@ -143,9 +144,12 @@ func NewIndependentMachine(chainID uint64) *Machine {
 	return m
 }
 
+// UseChecks has an independent Machine take what it can from checks in its next runs, and add its own to them. They may be nil.
+func (m *Machine) UseChecks(checks *Checks) { m.checks = checks }
+
 // renew drops all that earlier runs have left.
 func (m *Machine) renew() {
-	*m = Machine{Interprets: m.Interprets, isIndependent: m.isIndependent, chainID: m.chainID, traces: m.traces}
+	*m = Machine{Interprets: m.Interprets, isIndependent: m.isIndependent, checks: m.checks, chainID: m.chainID, traces: m.traces}
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
@@ -159,7 +163,9 @@ func (m *Machine) renew() {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(m.chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
-	if m.world.precompiles = precompiles; !m.isIndependent {
+	if m.isIndependent {
+		m.world.precompiles = checkedPrecompiles(m)
+	} else {
 		m.world.precompiles = rememberedPrecompiles(&m.world.verified)
 	}
 	m.evm.SetPrecompiles(m.world.precompiles)

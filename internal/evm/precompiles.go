@@ -73,9 +73,13 @@ const (
 	maxNotedBytes = 64 << 10
 )
 
+// isWorthKeeping goes by the price. ECRECOVER's is the least that is worth it, and the price must also cover going through the input.
+func isWorthKeeping(p vm.PrecompiledContract, input []byte) bool {
+	return p.RequiredGas(input) >= max(params.EcrecoverGas, uint64(len(input)))
+}
+
 func (p remembered) Run(input []byte) ([]byte, error) {
-	// ECRECOVER's price is the least that is worth it, and the price must also cover hashing the input.
-	if p.RequiredGas(input) < max(params.EcrecoverGas, uint64(len(input))) {
+	if !isWorthKeeping(p, input) {
 		return p.PrecompiledContract.Run(input)
 	}
 	call := precompileCall{p.address, sha256.Sum256(input)}

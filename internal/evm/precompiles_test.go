@@ -164,3 +164,21 @@ func TestAnIndependentMachineTakesNoRememberedOutput(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestChecksSpareOnlyTheSameCallOfTheSamePrecompile(t *testing.T) {
+	ecrecover, p256, runs := common.Address{19: 1}, common.Address{18: 1}, 0
+	machine := NewIndependentMachine(1)
+	for _, address := range []common.Address{ecrecover, p256} {
+		machine.world.precompiles[address] = checked{counted{precompiles[address], &runs}, address, machine}
+	}
+	machine.UseChecks(new(Checks))
+	for i, call := range []struct {
+		to    common.Address
+		input string
+		runs  int
+	}{{ecrecover, "one", 1}, {ecrecover, "one", 1}, {ecrecover, "two", 2}, {p256, "one", 3}, {ecrecover, "two", 3}} {
+		if machine.Run(Env{}, &Message{From: sender, To: &call.to, Call: true, Gas: 100_000, Data: []byte(call.input)}, newMemory()); runs != call.runs {
+			t.Errorf("after call %d the precompiles have run %d times, want %d", i, runs, call.runs)
+		}
+	}
+}

@@ -57,6 +57,9 @@ func NewIndependent(chainID uint64) *Executor {
 	return &Executor{machine: evm.NewIndependentMachine(chainID)}
 }
 
+// UseChecks is evm.Machine.UseChecks.
+func (x *Executor) UseChecks(checks *evm.Checks) { x.machine.UseChecks(checks) }
+
 // UseTraces is evm.Machine.UseTraces.
 func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }
 

@@ -314,6 +314,52 @@ func (x *stalling) Draft(budget uint64, w *entry.Work, msg *evm.Message, library
 	return x.Executor.Draft(budget, w, msg, library)
 }
 
+func TestARehearsalChecksASignatureAheadAndDecidesNothing(t *testing.T) {
+	// It adds to its count the last byte of the signer of a hash, which is that count. So each rehearsal checks the wrong hash.
+	key, _ := crypto.ToECDSA(common.Hash{31: 1}.Bytes())
+	signature, _ := crypto.Sign(common.Hash{31: 1}.Bytes(), key)
+	recovers := func(p *program.Program) *program.Program {
+		p.Push(27 + int(signature[64])).Push(32).Op(vm.MSTORE).Push(signature[:32]).Push(64).Op(vm.MSTORE).Push(signature[32:64]).Push(96).Op(vm.MSTORE)
+		return p.StaticCall(nil, 1, 0, 128, 0, 32).Op(vm.PUSH0, vm.MLOAD).Push(0xff).Op(vm.AND, vm.PUSH0, vm.SLOAD, vm.ADD).Push(0xff).Op(vm.AND, vm.PUSH0, vm.SSTORE)
+	}
+	code := recovers(program.New().Op(vm.PUSH0, vm.SLOAD, vm.PUSH0, vm.MSTORE)).Bytes()
+	b := newBench(t, 1<<20)
+	b.codes.Add(crypto.Keccak256Hash(code), code)
+	x := &counting{Executor: b.executor}
+	b.executor = x
+	b.call(1, code, 0)
+	b.read()
+	b.work()
+	for p := range entry.Position(5) {
+		b.call(1, code, p+1)
+	}
+	b.read()
+	b.work()
+	if rehearsed := x.drafts - 6; rehearsed != 4 || x.withChecks != 4 {
+		t.Errorf("of the four entries that waited, it has rehearsed %d, and run %d with checks at hand", rehearsed, x.withChecks)
+	}
+	var count byte
+	for p := range entry.Position(6) {
+		for _, value := range entry.Unpack(b.settlement(p+1, count).Outputs, 1) {
+			count = value[31]
+		}
+		b.expectCount(p+1, count)
+	}
+}
+
+type counting struct {
+	ahead.Executor
+	drafts, withChecks int
+}
+
+func (x *counting) UseChecks(checks *evm.Checks) {
+	if x.Executor.UseChecks(checks); checks != nil {
+		if x.drafts++; checks.Any() {
+			x.withChecks++
+		}
+	}
+}
+
 func TestItFetchesCodeAndSkipsAnEntryWhoseCodeIsLost(t *testing.T) {
 	b := newBench(t, 1<<20)
 	kept, lost := append(slices.Clone(counter), 0), append(slices.Clone(counter), 0, 0)

@@ -60,7 +60,7 @@ func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
 	j.work.Inputs, j.mostGas = packing.Resize(j.work.Inputs, len(e.Claims)), 1
 	if tx, err := evm.Decode(e.Raw, e.Sender); err == nil { // a step of a move holds none
 		tx.Delegations = e.Delegations
-		j.message, j.mostGas = &tx.Message, cmp.Or(e.GasClaim, tx.Gas, 1)
+		j.message, j.kind, j.mostGas = &tx.Message, kindOf(&tx.Message), cmp.Or(e.GasClaim, tx.Gas, 1)
 	}
 	j.mostGas = min(j.mostGas, lightGas)
 

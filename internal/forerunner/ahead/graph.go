@@ -35,8 +35,9 @@ type graph struct {
 	// A queue may also hold entries that have been settled meanwhile.
 	released, read, heavy step.FIFO[*node]
 	// drafts are final, and their runs have yet to be packed. Workers that follow chains have left that to others.
-	drafts   []*node
-	readyGas uint64 // of the ready entries in released and read
+	drafts     []*node
+	rehearsals rehearsals
+	readyGas   uint64 // of the ready entries in released and read
 
 	lightWorkers, heavyWorkers int
 	// freeWorkers are the light ones that will soon take what is ready: they are not following a chain, and their runs are quick.
@@ -86,6 +87,8 @@ func (g *graph) link(n *node, earlier *window) {
 	}
 	if j.awaits == 0 {
 		g.push(&g.read, n)
+	} else {
+		g.rehearsals.offer(n)
 	}
 }
 
@@ -109,13 +112,17 @@ func first(queue *step.FIFO[*node]) *node {
 	return nil
 }
 
-// pop takes a ready entry for a worker, or returns nil.
+// pop takes an entry for a worker, or returns nil.
 func (g *graph) pop(isHeavy bool) *node {
 	queue := &g.heavy
 	if !isHeavy {
-		if queue = &g.released; first(queue) == nil {
-			queue = &g.read
+		queue = &g.released
+	}
+	if !isHeavy && first(queue) == nil {
+		if n := g.rehearsals.take(); n != nil {
+			return n
 		}
+		queue = &g.read
 	}
 	n := first(queue)
 	if n != nil {
@@ -152,10 +159,10 @@ func (g *graph) release(n *node) (heir *node) {
 	for in := n.waiting; in != nil; in = n.waiting {
 		reader, score := in.reader, in.count
 		n.waiting, in.reader, in.next = in.next, nil, nil
-		if reader.stage != waiting {
+		if reader.stage != waiting && reader.stage != rehearsing {
 			continue
 		}
-		if reader.job.awaits--; reader.job.awaits > 0 {
+		if reader.job.awaits--; reader.job.awaits > 0 || reader.isTaken() {
 			continue
 		}
 		if reader.waiting != nil {
@@ -186,7 +193,7 @@ func (g *graph) end(n *node, e effects) {
 func (g *graph) settle(n *node, s *entry.Settlement) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if n.stage == running || n.stage == final {
+	if n.isTaken() || n.stage == final {
 		return false
 	}
 	e := n.job.work.Entry
@@ -202,7 +209,7 @@ func (g *graph) settle(n *node, s *entry.Settlement) bool {
 func (g *graph) giveUp(n *node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if n.stage != running && n.stage != final {
+	if !n.isTaken() && n.stage != final {
 		g.end(n, effects{})
 	}
 }
@@ -247,7 +254,8 @@ func (g *graph) longestWait() (since time.Duration, waits bool) {
 
 // lacking returns how many more workers of each kind are wanted.
 func (g *graph) lacking() (light, heavy int) {
-	free := min(max(int((g.readyGas+gasPerWorker-1)/gasPerWorker), min(len(g.drafts), 1)), g.cores)
+	gas := g.readyGas + g.rehearsals.gas()
+	free := min(max(int((gas+gasPerWorker-1)/gasPerWorker), min(len(g.drafts), 1)), g.cores)
 	light = min(free-g.freeWorkers, (1+busyPerCore)*g.cores-g.lightWorkers)
 	if first(&g.heavy) != nil {
 		heavy = min(g.heavy.Len(), max(g.cores/4, 1)-g.heavyWorkers)

@@ -41,13 +41,17 @@ type node struct {
 type stage uint8
 
 const (
-	waiting   stage = iota // for its writers
-	ready                  // for a worker
-	running                // a worker has it, and no one else may touch its job
-	lacksCode              // the loop is fetching that
-	stuck                  // it can't be run, so the entries that follow wait for its settlement
-	final                  // its effects are known, as far as they will ever be
+	waiting    stage = iota // for its writers
+	rehearsing              // it waits too, and a worker has it: see rehearsals
+	ready                   // for a worker
+	running                 // a worker has it, and no one else may touch its job
+	lacksCode               // the loop is fetching that
+	stuck                   // it can't be run, so the entries that follow wait for its settlement
+	final                   // its effects are known, as far as they will ever be
 )
+
+// isTaken reports whether a worker has the entry.
+func (n *node) isTaken() bool { return n.stage == running || n.stage == rehearsing }
 
 func (n *node) state() protocol.RunState { return protocol.RunState(n.told.Load()) }
 
@@ -72,6 +76,9 @@ type job struct {
 	message *evm.Message   // nil if the entry holds no transaction
 	inputs  []input        // one for each stamped writer, and for the sender's previous attempt
 	mostGas uint64         // that it can take of a core for light entries, and never 0
+
+	kind   uint64 // of its call
+	checks evm.Checks
 
 	awaits  int32 // the writers that are not final
 	readyAt time.Duration

@@ -20,6 +20,7 @@ const (
 // An Executor is an execute.Executor that takes nothing from other machines' runs.
 type Executor interface {
 	Draft(budget uint64, w *entry.Work, msg *evm.Message, library execute.Library) (_ *entry.Outcome, overBudget bool)
+	UseChecks(checks *evm.Checks)
 	Complete(w *entry.Work, o *entry.Outcome)
 	SumOfOwn(w *entry.Work, o *entry.Outcome) uint64
 }
@@ -38,9 +39,12 @@ type Worker struct {
 	library execute.Library
 	isFree  bool // it counts among graph.freeWorkers
 
-	node       *node // to run; nil if its task is to pack its drafts
-	hasReaders bool  // other entries wait for that
-	after      stage // that its last run leads to
+	node        *node // to run; nil if its task is to pack its drafts
+	hasReaders  bool  // other entries wait for that
+	isRehearsal bool
+	kind        uint64 // of that entry, whose job may be gone when it is published
+	hasChecked  bool   // its run has
+	after       stage  // that its last run leads to
 
 	drafts []*node // which it has run, and has yet to pack
 	packed []*node // which it has yet to return
@@ -98,6 +102,10 @@ func (w *Worker) publish() (heir *node) {
 	w.packed = emptied(w.packed)
 	switch {
 	case n == nil:
+	case w.after == waiting && n.job.awaits > 0:
+		g.move(n, waiting)
+	case w.after == waiting:
+		heir = n
 	case w.after == ready:
 		g.push(&g.heavy, n)
 	case w.after == stuck:
@@ -106,6 +114,7 @@ func (w *Worker) publish() (heir *node) {
 		g.move(n, lacksCode)
 		g.returned = append(g.returned, n)
 	default:
+		g.rehearsals.learn(w.kind, w.hasChecked)
 		heir = g.release(n)
 	}
 	if heir != nil && w.isHeavy {
@@ -131,7 +140,9 @@ func (w *Worker) choose(heir *node) {
 	default:
 		w.node = g.pop(w.isHeavy)
 	}
-	w.hasReaders = w.node != nil && w.node.waiting != nil
+	if n := w.node; n != nil {
+		w.isRehearsal, w.hasReaders, w.kind = n.stage == rehearsing, n.waiting != nil, n.job.kind
+	}
 }
 
 func emptied(nodes []*node) []*node {
@@ -151,6 +162,12 @@ func (w *Worker) setFree(isFree bool) {
 // Run does the task that Next has chosen, and returns the gas that it took.
 func (w *Worker) Run(x Executor) (gas uint64) {
 	if w.node != nil {
+		x.UseChecks(&w.node.job.checks)
+		defer x.UseChecks(nil)
+		if w.isRehearsal {
+			w.after = waiting
+			return w.node.job.rehearse(x, w.library)
+		}
 		if w.after, gas = w.draft(x, w.node); w.hasReaders {
 			return gas
 		}
@@ -178,6 +195,7 @@ func (w *Worker) draft(x Executor, n *node) (_ stage, gas uint64) {
 		return ready, budget
 	}
 	if o != nil {
+		w.hasChecked = j.checks.Any()
 		j.outcome, n.effects, w.drafts = o, effects{o.Verdict, o.Changes, o.Code}, append(w.drafts, n)
 		return final, o.GasUsed
 	}
