@@ -29,6 +29,9 @@ The cause was the unit: the leader took a node for alive until a whole block had
 | **The leader tells the silence in milliseconds,** up to the last request of any node | Taken. The reader allows for one heartbeat, now 40 ms and not 50, and for 15 ms and three of its round trips |
 
 So on an idle network a node is taken for dead after 55 to 95 ms. With round trips of 15 ms or more, as under [the load that caused the old rule](bug-364-a-finisher-gave-up-for-good.md), it gets at least the 100 ms that it had.
+**Its cost under saturation is not settled.** We ran `market` flat out on four cores that compilers shared, and a time limit cut each run short before its check. Finishers borrowed 317 and 1,628 entries before the change, and 1,944 and 846 after it.
+The rates were about 5,100 and 5,600 tx/s before, and 4,900 and 3,800 after. So few borrowed entries can hardly explain that, but only quiet cores can tell.
+With this change and the hold, the scenario `carry-on` passed with seed 1 (45 borrowed, no wait over 1.4 s). An earlier run, which shared its cores with two networks under floods, broke L5 with waits of 5.3 s (860 borrowed). That was not traced.
 
 **`TestALeadDoesNotWaitForEverForAnInputOfAHungGroup` passed with its bug planted.** The heavy entry still had its input from the hung group, and the lead still waited.
 But a gateway whose next transaction reads that entry now [borrows it](bug-373-finishers-borrow-entries.md), and needs no host for that. Its settlement then ends the lead's wait too, which is why a later read from the host showed nothing.
@@ -52,3 +55,35 @@ The test now stops the gateway and asks the lead, fails with the bug, and is tha
 ## What stays out
 The tests of the fence, carriers, the short tail and the faster design's fix of bug 266 went with those parts. So did three tests of [the pacing of a follower that catches up](sequencers-at-100000.md#a-zone-returns).
 That pacing mended a change of leader that was seen once, with six sequencers on crowded cores. It holds back Raft's messages, and has not been tried beside pledges and slow links. So a follower that returns may again get 16 MB at once.
+
+## The old reproducers
+The programs with which earlier releases' bugs were first shown were run against the merged binary, once each, on four shared cores. Some look for words in a command's output, so a pass says less than that of the repository's own test.
+
+| Kind | Passed | The rest |
+|---|---|---|
+| 84 tests of the second release's bugs | 78 | Two need a small disk, and did not run. Four are below |
+| 12 scripts of an operator's slips | 12 | |
+| 4 tests of dropped history | 4 | They had to name the shared store, which a dev network no longer has by itself |
+| 13 hostile clients | 13 | The burst that reads the block and the flood of heavy calls first failed beside two other networks, and passed alone. Idle subscriptions were not tried |
+| 6 inputs from other systems' reports | 6 | |
+| An acknowledged order, the open block, a recovery without a backup, ethers' second payment | 4 | Blocks' sums of gas still differ from go-ethereum's, which is bug 532 |
+
+No failure was a lost fix:
+
+- Bug 453 is open, and listed.
+- Bug 402's looks for words that `weft recover` no longer prints. The position that it wants is kept.
+- One needs a network without history, which `weft init` now refuses.
+- A host's unreadable catalog fails [because of the way that it is injected](bug-435-a-bad-sector-kept-a-node-down.md).
+
+Three of the 78 needed a change first. One parsed the old words too. Two of bug 4's failed because the rig answers a lone sequencer's question by itself, which there is a false word, and passed without that.
+
+**Cancelling.** A transaction waits behind a gap in its nonces, and another with its nonce and ten times the price follows. Each cell is how often of 20 the second one ran, in one run.
+
+| | Third release | Merged |
+|---|---|---|
+| A payment to oneself, at the same gateway | 19 | 20 |
+| Another call, at the same gateway | 0 | 20 |
+| A payment to oneself, at another gateway | 2 | 2 |
+| Another call, at another gateway | 0 | 1 |
+
+A sponsor does not cover a wallet that sends to itself through EIP-7702, and `eth_accounts` is empty. The manual now says both. Wallets' links to `/tx/HASH` still give 404.
