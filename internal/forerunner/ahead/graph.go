@@ -30,7 +30,7 @@ type graph struct {
 	cores int
 	now   atomic.Int64 // the time of the loop's last step
 
-	mu sync.Mutex
+	mu spinningMutex
 	// Entries that others have released go ahead of those that have just been read: more is likely to wait for them.
 	// A queue may also hold entries that have been settled meanwhile.
 	released, read, heavy step.FIFO[*node]
@@ -46,6 +46,19 @@ type graph struct {
 	returned    []*node // to the loop: they lack code, are stuck, or are final and have been told
 	collections uint64  // how often the loop has taken those
 	isAbandoned bool
+}
+
+// A spinningMutex tries for some tens of µs before it sleeps. Workers never yield their cores,
+// so one that has slept may wait far longer for a core than for the lock, and its whole chain with it.
+type spinningMutex struct{ sync.Mutex }
+
+func (m *spinningMutex) Lock() {
+	for range 50_000 {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.Mutex.Lock()
 }
 
 func newGraph(cores int) *graph { return &graph{cores: cores} }
