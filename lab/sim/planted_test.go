@@ -47,7 +47,7 @@ var planted = []struct {
 	{"a replay is wrong, and passes for a final output", ": P", slices.Concat(wrongReplays, edits{{finisher + "worker.go", "case r.isFinal.Load() && r.effects.give(&found, claim):",
 		"case r.isFinal.Load() && (r.isForeseen.Load() && r.foreseen.give(&found, claim) || r.effects.give(&found, claim)):"}})},
 	{"the sender's previous verdict is not compared", ": P", edits{{finisher + "worker.go", "a.early.Doomed == on.Doomed && ", ""}}},
-	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.from == nil || in.writer >= n.position {\n\t\t\tg.strand(n)", "in.from == nil {\n\t\t\tj.inputs = nil\n\t\t\tg.push(&g.read, n)"}}},
+	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.writer >= n.position {\n\t\t\treturn false", "in.writer >= n.position {\n\t\t\tn.job.inputs = nil\n\t\t\treturn true"}}},
 	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "j.work.Doomed = told.verdict == entry.Void; ", ""}}},
 	{"a forerunner keeps its runs after a settlement has differed", "forerunner", edits{{aheadCore + "ahead.go", "f.Differed = n.position\n\t\tf.startAfter(f.last.Position)", ""}}},
 	{"one run is enough", ": P", edits{{panel + "agreement.go", "for k := range i {", "for k := range i + 1 {"}, {panel + "agreement.go", "areApart := ", "areApart := i == k || "}, unnamedSecond}},

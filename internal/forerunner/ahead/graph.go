@@ -65,31 +65,44 @@ func newGraph(cores int) *graph { return &graph{cores: cores} }
 
 // add links a batch's entries to their writers.
 func (g *graph) add(nodes []node, earlier *window) {
-	const perTurn = 32 // so that workers never wait long for the lock
+	const perTurn = 8 // so that workers never wait long for the lock
 	for len(nodes) > 0 {
 		turn := nodes[:min(perTurn, len(nodes))]
 		nodes = nodes[len(turn):]
+		var hasWriters [perTurn]bool
+		for i := range turn {
+			hasWriters[i] = turn[i].findWriters(earlier)
+		}
 		g.mu.Lock()
 		for i := range turn {
-			g.link(&turn[i], earlier)
+			if hasWriters[i] {
+				g.link(&turn[i])
+			} else {
+				g.strand(&turn[i])
+			}
 		}
 		g.mu.Unlock()
 	}
 }
 
-func (g *graph) link(n *node, earlier *window) {
+// findWriters reports whether the window has all of a new entry's writers. It takes the misses of the cache, and needs no lock.
+func (n *node) findWriters(earlier *window) bool {
+	for i := range n.job.inputs {
+		in := &n.job.inputs[i]
+		if in.from = earlier.get(in.writer); in.from == nil || in.writer >= n.position {
+			return false
+		}
+		in.isAtHand = in.from.isCollected
+	}
+	return true
+}
+
+func (g *graph) link(n *node) {
 	j := n.job
 	for i := range j.inputs {
 		in := &j.inputs[i]
-		if in.from = earlier.get(in.writer); in.from == nil || in.writer >= n.position {
-			g.strand(n)
-			return
-		}
-	}
-	for i := range j.inputs {
-		in := &j.inputs[i]
 		from := in.from
-		if from.stage == final {
+		if in.isAtHand || from.stage == final {
 			continue
 		}
 		if from.waiting == nil || from.waiting.reader != n {

@@ -103,9 +103,10 @@ func (j *job) recycle() {
 
 // An input is one that an entry takes from an earlier one.
 type input struct {
-	writer entry.Position
-	from   *node
-	claim  int32 // or previousAttempt
+	writer   entry.Position
+	from     *node
+	claim    int32 // or previousAttempt
+	isAtHand bool  // from was known to be final when the entry was read
 
 	// These are set only while it is in from.waiting.
 	count  int32 // of the reader's inputs from that writer
