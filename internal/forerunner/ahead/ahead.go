@@ -193,10 +193,10 @@ func (f *Forerunner) takeBack(n *node) {
 func (f *Forerunner) count(n *node) {
 	switch {
 	case n.state() == protocol.RunDone:
-		if f.Counts.Ran++; n.job.isHeavy {
+		if f.Counts.Ran++; n.isHeavy {
 			f.Counts.Heavy++
 		}
-	case n.job.wasStuck:
+	case n.wasStuck:
 		f.Counts.Skipped++
 	default:
 		f.Counts.Late++

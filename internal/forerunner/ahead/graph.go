@@ -30,50 +30,79 @@ type graph struct {
 	cores int
 	now   atomic.Int64 // the time of the loop's last step
 
-	mu sync.Mutex
+	mu spinningMutex
 	// Entries that others have released go ahead of those that have just been read: more is likely to wait for them.
 	// A queue may also hold entries that have been settled meanwhile.
 	released, read, heavy step.FIFO[*node]
-	readyGas              uint64 // of the ready entries in released and read
+	// drafts are final, and their runs have yet to be packed. Workers that follow chains have left that to others.
+	drafts     []*node
+	rehearsals rehearsals
+	readyGas   uint64 // of the ready entries in released and read
 
 	lightWorkers, heavyWorkers int
 	// freeWorkers are the light ones that will soon take what is ready: they are not following a chain, and their runs are quick.
 	freeWorkers int
 
-	returned    []*node // to the loop: they lack code, are stuck or are final
+	returned    []*node // to the loop: they lack code, are stuck, or are final and have been told
 	collections uint64  // how often the loop has taken those
 	isAbandoned bool
+}
+
+// A spinningMutex tries for some tens of µs before it sleeps. Workers never yield their cores,
+// so one that has slept may wait far longer for a core than for the lock, and its whole chain with it.
+type spinningMutex struct{ sync.Mutex }
+
+func (m *spinningMutex) Lock() {
+	for range 50_000 {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.Mutex.Lock()
 }
 
 func newGraph(cores int) *graph { return &graph{cores: cores} }
 
 // add links a batch's entries to their writers.
 func (g *graph) add(nodes []node, earlier *window) {
-	const perTurn = 32 // so that workers never wait long for the lock
+	const perTurn = 8 // so that workers never wait long for the lock
 	for len(nodes) > 0 {
 		turn := nodes[:min(perTurn, len(nodes))]
 		nodes = nodes[len(turn):]
+		var hasWriters [perTurn]bool
+		for i := range turn {
+			hasWriters[i] = turn[i].findWriters(earlier)
+		}
 		g.mu.Lock()
 		for i := range turn {
-			g.link(&turn[i], earlier)
+			if hasWriters[i] {
+				g.link(&turn[i])
+			} else {
+				g.strand(&turn[i])
+			}
 		}
 		g.mu.Unlock()
 	}
 }
 
-func (g *graph) link(n *node, earlier *window) {
+// findWriters reports whether the window has all of a new entry's writers. It takes the misses of the cache, and needs no lock.
+func (n *node) findWriters(earlier *window) bool {
+	for i := range n.job.inputs {
+		in := &n.job.inputs[i]
+		if in.from = earlier.get(in.writer); in.from == nil || in.writer >= n.position {
+			return false
+		}
+		in.isAtHand = in.from.isCollected
+	}
+	return true
+}
+
+func (g *graph) link(n *node) {
 	j := n.job
 	for i := range j.inputs {
 		in := &j.inputs[i]
-		if in.from = earlier.get(in.writer); in.from == nil || in.writer >= n.position {
-			g.strand(n)
-			return
-		}
-	}
-	for i := range j.inputs {
-		in := &j.inputs[i]
 		from := in.from
-		if from.stage == final {
+		if in.isAtHand || from.stage == final {
 			continue
 		}
 		if from.waiting == nil || from.waiting.reader != n {
@@ -84,12 +113,14 @@ func (g *graph) link(n *node, earlier *window) {
 	}
 	if j.awaits == 0 {
 		g.push(&g.read, n)
+	} else {
+		g.rehearsals.offer(n)
 	}
 }
 
 func (g *graph) push(light *step.FIFO[*node], n *node) {
 	n.stage, n.job.readyAt = ready, time.Duration(g.now.Load())
-	if n.job.isHeavy {
+	if n.isHeavy {
 		g.heavy.Push(n)
 	} else {
 		light.Push(n)
@@ -107,13 +138,17 @@ func first(queue *step.FIFO[*node]) *node {
 	return nil
 }
 
-// pop takes a ready entry for a worker, or returns nil.
+// pop takes an entry for a worker, or returns nil.
 func (g *graph) pop(isHeavy bool) *node {
 	queue := &g.heavy
 	if !isHeavy {
-		if queue = &g.released; first(queue) == nil {
-			queue = &g.read
+		queue = &g.released
+	}
+	if !isHeavy && first(queue) == nil {
+		if n := g.rehearsals.take(); n != nil {
+			return n
 		}
+		queue = &g.read
 	}
 	n := first(queue)
 	if n != nil {
@@ -128,7 +163,7 @@ func (g *graph) move(n *node, to stage) {
 	if n.stage == final {
 		panic("ahead: a final entry is changed")
 	}
-	if n.stage == ready && !n.job.isHeavy {
+	if n.stage == ready && !n.isHeavy {
 		g.readyGas -= n.job.mostGas
 	}
 	n.stage = to
@@ -137,7 +172,7 @@ func (g *graph) move(n *node, to stage) {
 // strand takes an entry that can't be run.
 func (g *graph) strand(n *node) {
 	g.move(n, stuck)
-	n.job.wasStuck = true
+	n.wasStuck = true
 	n.told.Store(uint32(protocol.RunSkipped))
 	g.returned = append(g.returned, n)
 }
@@ -146,21 +181,20 @@ func (g *graph) strand(n *node) {
 // the one that is likeliest to be the next on its hottest key, and returns that for the caller to take or push.
 func (g *graph) release(n *node) (heir *node) {
 	g.move(n, final)
-	g.returned = append(g.returned, n)
 	var best int32
 	for in := n.waiting; in != nil; in = n.waiting {
 		reader, score := in.reader, in.count
 		n.waiting, in.reader, in.next = in.next, nil, nil
-		if reader.stage != waiting {
+		if reader.stage != waiting && reader.stage != rehearsing {
 			continue
 		}
-		if reader.job.awaits--; reader.job.awaits > 0 {
+		if reader.job.awaits--; reader.job.awaits > 0 || reader.isTaken() {
 			continue
 		}
 		if reader.waiting != nil {
 			score += entry.MaxClaims
 		}
-		if score >= best && !reader.job.isHeavy {
+		if score >= best && !reader.isHeavy {
 			heir, reader, best = reader, heir, score
 		}
 		if reader != nil {
@@ -174,6 +208,7 @@ func (g *graph) release(n *node) (heir *node) {
 func (g *graph) end(n *node, e effects) {
 	n.effects = e
 	n.told.Store(uint32(protocol.RunSkipped))
+	g.returned = append(g.returned, n)
 	if heir := g.release(n); heir != nil {
 		g.push(&g.released, heir)
 	}
@@ -184,9 +219,12 @@ func (g *graph) end(n *node, e effects) {
 func (g *graph) settle(n *node, s *entry.Settlement) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	e := n.job.entry
+	if n.isTaken() || n.stage == final {
+		return false
+	}
+	e := n.job.work.Entry
 	tellsAll := e.IsStep() || !s.IsBare() && e.Claims.AreAllWrites(s.Outputs)
-	if n.stage == running || n.stage == final || n.stage != stuck && !tellsAll {
+	if n.stage != stuck && !tellsAll {
 		return false
 	}
 	g.end(n, effectsIn(s, e.Claims))
@@ -197,7 +235,7 @@ func (g *graph) settle(n *node, s *entry.Settlement) bool {
 func (g *graph) giveUp(n *node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if n.stage != running && n.stage != final {
+	if !n.isTaken() && n.stage != final {
 		g.end(n, effects{})
 	}
 }
@@ -242,7 +280,8 @@ func (g *graph) longestWait() (since time.Duration, waits bool) {
 
 // lacking returns how many more workers of each kind are wanted.
 func (g *graph) lacking() (light, heavy int) {
-	free := min(int((g.readyGas+gasPerWorker-1)/gasPerWorker), g.cores)
+	gas := g.readyGas + g.rehearsals.gas()
+	free := min(max(int((gas+gasPerWorker-1)/gasPerWorker), min(len(g.drafts), 1)), g.cores)
 	light = min(free-g.freeWorkers, (1+busyPerCore)*g.cores-g.lightWorkers)
 	if first(&g.heavy) != nil {
 		heavy = min(g.heavy.Len(), max(g.cores/4, 1)-g.heavyWorkers)

@@ -1,6 +1,7 @@
 package ahead
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -26,7 +27,9 @@ type node struct {
 	told atomic.Uint32
 	run  run
 
-	job *job // nil once it is collected
+	job      *job // nil once it has been packed, or collected
+	isHeavy  bool
+	wasStuck bool
 
 	// Only the loop uses the rest.
 	settlement  *entry.Settlement // that has come, and has yet to be used
@@ -38,13 +41,17 @@ type node struct {
 type stage uint8
 
 const (
-	waiting   stage = iota // for its writers
-	ready                  // for a worker
-	running                // a worker has it, and no one else may touch its job
-	lacksCode              // the loop is fetching that
-	stuck                  // it can't be run, so the entries that follow wait for its settlement
-	final                  // its effects are known, as far as they will ever be
+	waiting    stage = iota // for its writers
+	rehearsing              // it waits too, and a worker has it: see rehearsals
+	ready                   // for a worker
+	running                 // a worker has it, and no one else may touch its job
+	lacksCode               // the loop is fetching that
+	stuck                   // it can't be run, so the entries that follow wait for its settlement
+	final                   // its effects are known, as far as they will ever be
 )
+
+// isTaken reports whether a worker has the entry.
+func (n *node) isTaken() bool { return n.stage == running || n.stage == rehearsing }
 
 func (n *node) state() protocol.RunState { return protocol.RunState(n.told.Load()) }
 
@@ -64,25 +71,42 @@ func (n *node) size() int {
 
 // A job is what it takes to run an entry.
 type job struct {
-	entry   *entry.Entry
-	message *evm.Message // nil if the entry holds no transaction
-	inputs  []input      // one for each stamped writer, and for the sender's previous attempt
-	mostGas uint64       // that it can take of a core for light entries, and never 0
+	work    entry.Work     // its Inputs are the witnesses until a worker has gathered the rest
+	outcome *entry.Outcome // as drafted
+	message *evm.Message   // nil if the entry holds no transaction
+	inputs  []input        // one for each stamped writer, and for the sender's previous attempt
+	mostGas uint64         // that it can take of a core for light entries, and never 0
+
+	kind   uint64 // of its call
+	checks evm.Checks
 
 	awaits  int32 // the writers that are not final
 	readyAt time.Duration
 
-	isHeavy        bool
-	lackingCode    []protocol.CodeRef
-	hasFetchedCode bool
-	wasStuck       bool
+	lackingCode []protocol.CodeRef
+}
+
+// Jobs are used again, since fresh memory is slow to touch. Those of more than mostSpareClaims are rare, and are not.
+var spareJobs = sync.Pool{New: func() any { return &job{work: entry.Work{Entry: new(entry.Entry)}} }}
+
+const mostSpareClaims = 128
+
+// recycle takes the job of an entry that has been run. All its writers are final, so none of them lists its inputs.
+func (j *job) recycle() {
+	if e := j.work.Entry; cap(e.Claims) <= mostSpareClaims {
+		clear(j.inputs)
+		e.Raw = nil
+		*j = job{work: entry.Work{Entry: e, Inputs: j.work.Inputs}, inputs: j.inputs[:0]}
+		spareJobs.Put(j)
+	}
 }
 
 // An input is one that an entry takes from an earlier one.
 type input struct {
-	writer entry.Position
-	from   *node
-	claim  int32 // or previousAttempt
+	writer   entry.Position
+	from     *node
+	claim    int32 // or previousAttempt
+	isAtHand bool  // from was known to be final when the entry was read
 
 	// These are set only while it is in from.waiting.
 	count  int32 // of the reader's inputs from that writer
