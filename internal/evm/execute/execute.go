@@ -3,6 +3,7 @@
 package execute
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,10 +21,28 @@ import (
 // gives up, the run yields no outcome.
 type Library func(common.Hash) ([]byte, bool)
 
+// Lacking yields the address and the hash of each code among a work's inputs that neither the work nor the library has.
+func (l Library) Lacking(w *entry.Work) iter.Seq2[common.Address, common.Hash] {
+	return func(yield func(common.Address, common.Hash) bool) {
+		s := state{brought: w.Code, library: l}
+		for i, hash := range w.Inputs {
+			if c := &w.Entry.Claims[i]; c.Kind == entry.Code && entry.IsCodeHash(hash) {
+				if _, isAtHand := s.Code(c.Address, hash); !isAtHand && !yield(c.Address, hash) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // An Executor runs one entry at a time.
 type Executor struct {
 	// Crash is the result of the last run if the EVM panicked in it, and otherwise nil.
 	Crash *evm.Result
+	// Miscompute, which only tests set, may change what the EVM has found for an entry.
+	Miscompute func(*entry.Entry, *evm.Result)
+	// Summer gives the checksum of a run.
+	entry.Summer
 
 	machine *evm.Machine
 	state   state
@@ -32,6 +51,14 @@ type Executor struct {
 
 // New returns an executor.
 func New(chainID uint64) *Executor { return &Executor{machine: evm.NewMachine(chainID)} }
+
+// NewIndependent returns an executor for second runs. See evm.NewIndependentMachine.
+func NewIndependent(chainID uint64) *Executor {
+	return &Executor{machine: evm.NewIndependentMachine(chainID)}
+}
+
+// UseChecks is evm.Machine.UseChecks.
+func (x *Executor) UseChecks(checks *evm.Checks) { x.machine.UseChecks(checks) }
 
 // UseTraces is evm.Machine.UseTraces.
 func (x *Executor) UseTraces(traces *compiled.Cache) { x.machine.UseTraces(traces) }
@@ -45,6 +72,15 @@ func (x *Executor) Run(t *entry.Work, msg *evm.Message, library Library) *entry.
 
 // RunWithin is Run, but stops without an outcome if that needs more than a budget of gas. 0 is no budget.
 func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, library Library) (_ *entry.Outcome, overBudget bool) {
+	o, overBudget := x.Draft(budget, t, msg, library)
+	if o != nil {
+		x.Complete(t, o)
+	}
+	return o, overBudget
+}
+
+// Draft is RunWithin, but leaves out the outcome's Digest, Inputs and Outputs. So the next entry of a chain need not wait for those.
+func (x *Executor) Draft(budget uint64, t *entry.Work, msg *evm.Message, library Library) (_ *entry.Outcome, overBudget bool) {
 	e := t.Entry
 	s := &x.state
 	s.reset(t, library)
@@ -70,6 +106,9 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		if r.OverBudget && !claimBinds {
 			return nil, true
 		}
+		if x.Miscompute != nil && !r.Aborted && !r.OverBudget {
+			x.Miscompute(e, r)
+		}
 		if values, ok := s.withinClaims(r); ok {
 			after, s.brought = values, slices.Concat(s.brought, r.Code)
 			o.Verdict, o.GasUsed, o.Logs, o.Growth = entry.Committed, r.GasUsed, r.Logs, r.Growth()
@@ -83,7 +122,7 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 		x.machine.Recycle(r)
 	}
 
-	o.Changes = changesOf(t, after, o.Verdict == entry.Void)
+	o.Changes = t.Changes(after, o.Verdict == entry.Void)
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		if (c.Write || e.IsStep()) && c.Kind == entry.Code && entry.IsCodeHash(after[i]) {
@@ -94,28 +133,27 @@ func (x *Executor) RunWithin(budget uint64, t *entry.Work, msg *evm.Message, lib
 	if s.gaveUp {
 		return nil, false
 	}
-	o.Digest = x.digest(*o, e.Rules)
-	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 	return o, false
 }
 
-// changesOf returns an outcome's Changes, given each claim's last value.
-func changesOf(t *entry.Work, after []common.Hash, isVoid bool) []entry.Change {
-	claims, count := t.Entry.Claims, 0
-	for i := range claims {
-		if claims[i].Write || isVoid {
-			count++
+// Complete adds the rest to an outcome that any executor has drafted.
+func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
+	e, after, changes := t.Entry, append(x.state.after[:0], t.Inputs...), o.Changes
+	for i := 0; i < len(e.Claims) && o.Verdict != entry.Void; i++ {
+		if e.Claims[i].Write {
+			after[i], changes = changes[0].After, changes[1:]
 		}
 	}
-	changes := make([]entry.Change, count)
-	for i := len(claims) - 1; count > 0; i-- {
-		if c := &claims[i]; c.Write || isVoid {
-			count--
-			to := &changes[count]
-			to.Key, to.Group, to.Before, to.After = c.Key, c.Group, t.Inputs[i], after[i]
-		}
+	o.Digest, x.state.after = x.digest(*o, e.Rules), after
+	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
+}
+
+// SumOfOwn is Sum for a whole outcome that this process has just computed. It saves digesting that a second time.
+func (x *Executor) SumOfOwn(t *entry.Work, o *entry.Outcome) uint64 {
+	if t.Entry.Rules.Has(compat.DigestWithoutGroups) {
+		return x.SumByDigest(t, o)
 	}
-	return changes
+	return x.Sum(t, o)
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.

@@ -10,7 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/forerunner"
 	"weft.dev/weft/internal/gateway"
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host"
@@ -22,16 +24,18 @@ import (
 	"weft.dev/weft/internal/sequencer"
 )
 
+// Gateways and lanes serve second runs by themselves, with the code that they have anyway.
 var byName = map[cluster.Role]node.Role{
-	cluster.Gateway:   gateway.Run,
-	cluster.Lane:      lane.Run,
-	cluster.Sequencer: sequencer.Run,
-	cluster.Relay:     relay.Run,
-	cluster.History:   history.Run,
-	cluster.Host:      host.Run,
+	cluster.Gateway:    gateway.Run,
+	cluster.Lane:       lane.Run,
+	cluster.Forerunner: remote.WithReruns(forerunner.Run),
+	cluster.Sequencer:  remote.WithReruns(sequencer.Run),
+	cluster.Relay:      remote.WithReruns(relay.Run),
+	cluster.History:    remote.WithReruns(history.Run),
+	cluster.Host:       remote.WithReruns(host.Run),
 }
 
-// Gateways and lanes store nothing but their labels.
+// Gateways, lanes and forerunners store nothing but their labels.
 var inspectors = map[cluster.Role]func(*node.Env) error{
 	cluster.Sequencer: sequencer.Inspect,
 	cluster.Relay:     relay.Inspect,
@@ -73,6 +77,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	if env.Self.Role == cluster.Sequencer {
 		go watchOnlyGroup(ctx, env)
 	}
+	go forerunner.Carry(ctx, env)
 	return byName[env.Self.Role](ctx, env)
 }
 
