@@ -27,14 +27,18 @@ const (
 
 // follow gives the log to the core, from its newest batch on, until the context ends or the log has rules that this binary does not know.
 func (f *forerunner) follow(ctx context.Context) error {
-	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
+	for cursor := (*ahead.Cursor)(nil); ctx.Err() == nil; wait.For(ctx, retryPause) {
 		head, err := f.env.Network.Latest(ctx)
-		if err == nil {
-			err = f.tail(ctx, ahead.CursorAt(head.Seq))
+		if err != nil {
+			continue
 		}
-		if errors.Is(err, compat.ErrUnknown) {
+		if cursor == nil || cursor.After > head.Seq {
+			cursor = ahead.CursorAt(head.Seq)
+		}
+		if err = f.tail(ctx, cursor); errors.Is(err, compat.ErrUnknown) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
+			cursor = nil
 			f.env.Log.Warn("the forerunner goes on from the end of the log", "why", err)
 		}
 	}

@@ -107,3 +107,22 @@ func TestAForerunnerOutlastsItsRelayAndSaysWhatCameBeforeItsStart(t *testing.T) 
 		t.Errorf("too large a request gets %v", err)
 	}
 }
+
+func TestAForerunnerKeepsItsRunsWhileTheLogStandsStill(t *testing.T) {
+	if clocktest.Run(t, TestAForerunnerKeepsItsRunsWhileTheLogStandsStill) {
+		return
+	}
+	c := rolestest.Start(t, cluster.Shape{Gateways: 1, Relays: 1, Forerunners: 2})
+	network := c.Dial(certs.Operator)
+	paid := payOnce(t, c, network, 0)
+	c.Stop("sequencer-0")
+	time.Sleep(2 * time.Second)
+	c.Start("sequencer-0", roles.Run)
+	later := payOnce(t, c, network, 1)
+	time.Sleep(300 * time.Millisecond)
+	for _, m := range network.Forerunners() {
+		if before, after := runAt(t, m, paid).State, runAt(t, m, later).State; before == protocol.RunBeforeStart || after == protocol.RunPending {
+			t.Errorf("%s has state %d for the entry before the standstill, and %d for that after it", m.Name, before, after)
+		}
+	}
+}
