@@ -39,6 +39,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
 - [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
 - [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md).
+- [Two runs before a receipt](two-runs.md): who makes the second, what it costs, and a fallback that fed itself.
 - [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.
@@ -57,6 +58,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 ## Gateways and lanes
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
+- [Forerunners](forerunners.md): nodes without state that run the whole log, and three wrong guesses about what bounds them.
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
 - [Workers that never wait, and repairs that follow readers](lane-workers.md): what was built of it, and why it gives twice the rate and not five times.

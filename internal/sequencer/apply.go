@@ -17,7 +17,6 @@ import (
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer/consensus"
 	"weft.dev/weft/internal/sequencer/derive"
-	"weft.dev/weft/internal/sequencer/feed"
 	"weft.dev/weft/internal/sequencer/rejoin"
 	"weft.dev/weft/internal/sequencer/table"
 )
@@ -274,7 +273,7 @@ func (a *applier) publish(j *job) error {
 		return nil
 	}
 	// Before the replies, and on followers too: the next leader will be asked for the batch's outputs.
-	a.s.reportConflicts(a.s.feed.Add(slices.Collect(j.Decoded.WellFormed), batch))
+	a.s.feed.Add(slices.Collect(j.Decoded.WellFormed), batch)
 	if r := j.round; r != nil {
 		for i, call := range r.submits {
 			if j.Replies[i] == nil {
@@ -338,13 +337,5 @@ func (a *applier) saveSnapshots() error {
 		s.metrics.snapshots.Inc()
 		s.metrics.snapshotBytes.Set(float64(len(data)))
 		s.Post(func() { s.compact(after, a.compaction) })
-	}
-}
-
-// reportConflicts alerts the operator. It stops no node, since only hosts can tell which settlement is right.
-func (s *sequencer) reportConflicts(conflicts []feed.Conflict) {
-	if len(conflicts) > 0 {
-		s.metrics.conflicts.Add(float64(len(conflicts)))
-		s.Env.Log.Error("a node's settlement differs from the entry's settlement in the log", "suspect", conflicts[0].Node, "position", conflicts[0].Position, "count", len(conflicts))
 	}
 }

@@ -26,7 +26,9 @@ func TestSeeds(t *testing.T) {
 		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
 		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
 		"finisher has an input with its admission", "finisher replays a run", "fault: a predicted input reaches the finisher wrong",
-		"finisher runs a borrowed entry",
+		"finisher runs a borrowed entry", "finisher hedges a second run", "second run lacks code", "finisher runs again what has built on a wrong outcome",
+		"finisher has a run matched by a forerunner", "finisher has inputs from two forerunners", "finisher objects to a forerunner",
+		"fault: relays say that they have pruned an entry", "finisher objects to a gateway", "finisher objects to a lane", "finisher objects to a host", "fault: a host answers with a wrong outcome",
 		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
 		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
 		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
@@ -48,6 +50,8 @@ func TestSeeds(t *testing.T) {
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
 		"submission went unanswered", "fault: an unanswered submission arrives late",
 		"submission must be exact", "crowded log takes a transaction", "pool loads a page", "passer-by is served",
+		"forerunner runs an entry", "forerunner runs a heavy entry", "forerunner skips an entry", "forerunner finds an entry settled before its turn",
+		"forerunner leaves out a backlog", "forerunner gives up on its queue", "forerunner corrects itself", "forerunner fetches code",
 		"follower restarts after acknowledging what is not yet committed",
 	}
 	for reason, words := range reasonMarks {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"weft.dev/weft/internal/model/placement"
@@ -44,6 +45,7 @@ type Editor struct {
 	log      Log
 	turn     chan struct{} // held by whoever changes the roster
 	machines machines
+	spared   prometheus.Counter
 }
 
 // NewEditor adds the handlers for the operator, the machines' agents and objections.

@@ -24,6 +24,7 @@ type objections map[protocol.Objection]time.Time
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
 func (e *Editor) serveQuarantines() {
 	heard := objections{}
+	e.spared = e.Env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_sequencer_spared_suspects_total", Help: "Objections to an outvoted node that was not stopped, because the network needs it."})
 	protocol.Object.Handle(e.Env.Server, InTurn(e, func(ctx context.Context, o *protocol.Objection) (*protocol.ObjectionReply, error) {
 		return e.object(ctx, heard, o)
 	}))
@@ -55,6 +56,10 @@ func (e *Editor) object(ctx context.Context, heard objections, o *protocol.Objec
 		}
 		why := heard.judge(&now.roster, o, time.Now())
 		if why == "" {
+			if o.Agreed[0] != "" {
+				e.spared.Inc()
+				e.Env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
+			}
 			return nil
 		}
 		e.Env.Log.Error("a node is put in quarantine", "suspect", o.Suspect, "why", why)
@@ -100,6 +105,8 @@ func (e *Editor) changeQuarantine(ctx context.Context, decide func(*View) *proto
 // Any one host may itself be the faulty node. So it takes two that object to the same settlement, unless a host has no replica to bear it out.
 // Even two do not prove that wrong inputs are the suspect's own fault, so those never stop the last gateway.
 // Nor is a group's last host ever stopped, since it is all that there is to compare with.
+//
+// A finisher's objection has two runs against the suspect's, and so needs no other. A sequencer is spared, since the log may need its vote.
 func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, now time.Time) (why string) {
 	maps.DeleteFunc(heard, func(_ protocol.Objection, at time.Time) bool { return now.Sub(at) > objectionLife })
 	heard[*o] = now
@@ -108,8 +115,11 @@ func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, no
 	running := func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) }
 	needed := suspect.Role == cluster.Gateway || suspect.Role == cluster.Host // the network can't work without one
 	last := needed && !slices.ContainsFunc(peersOf(roster, suspect), running)
-	if last && suspect.Role == cluster.Host {
+	if last && suspect.Role == cluster.Host || suspect.Role == cluster.Sequencer {
 		return ""
+	}
+	if o.Agreed[0] != "" && (o.WrongRun || !last) {
+		return fmt.Sprintf("its run of position %d was outvoted by %s and %s, before any client had it", o.Position, o.Agreed[0], o.Agreed[1])
 	}
 	var hosts []string
 	for other := range heard {
