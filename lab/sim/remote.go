@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/brake"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
@@ -292,9 +293,19 @@ func (s viewState) Code(address common.Address, _ common.Hash) ([]byte, bool) {
 	return code, err == nil
 }
 
-func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (o gatewayWorld) Replicas(group entry.Group) int { return len(o.node.w.groups[group]) }
+
+func (o gatewayWorld) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	fallible(o.remote, func() (*protocol.ProgressReply, error) {
-		reached, _ := askGroup(o.node, group, func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) })
+		serve := func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) }
+		var reached entry.Position
+		if hosts := o.node.w.groups[group]; replica == brake.AnyReplica || replica >= len(hosts) {
+			reached, _ = askGroup(o.node, group, serve)
+		} else if at, s := call(o.node, hosts[replica].node, patience, func(reply func(entry.Position, status)) { serve(hosts[replica], reply) }); s == answered {
+			reached = at
+		} else {
+			return nil, errors.New("the host does not answer")
+		}
 		return &protocol.ProgressReply{Light: reached, Heavy: reached}, nil
 	}, done)
 }

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/brake"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/identity"
@@ -141,9 +142,18 @@ func lastPlace(attempts []*entry.Entry, err error) (*entry.Place, error) {
 	return &attempts[len(attempts)-1].Place, nil
 }
 
-func (w *world) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (w *world) Replicas(group entry.Group) int { return len(w.env.Network.Hosts(group)) }
+
+func (w *world) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	w.Later(func() {
-		peers.Go(w.ctx, w.env.Network.Hosts(group), protocol.Progress, new(protocol.None), peers.Patience, remote.Reply(w.World, done))
+		switch hosts, reply := w.env.Network.Hosts(group), remote.Reply(w.World, done); {
+		case replica == brake.AnyReplica:
+			peers.Go(w.ctx, hosts, protocol.Progress, new(protocol.None), peers.Patience, reply)
+		case replica < len(hosts):
+			protocol.Progress.Go(hosts[replica].Peer, new(protocol.None), reply)
+		default:
+			reply(nil, rpc.Errorf(rpc.NotReady, "group %d has lost a host", group))
+		}
 	})
 }
 

@@ -113,9 +113,11 @@ func (p *Pool) checkTotals() error {
 			return fmt.Errorf("%d jobs wait at a window that has no work in flight", w.waiting.Len())
 		}
 	}
-	for _, g := range p.lags.busy {
-		for _, e := range slices.Concat(g.light.entries.All(), g.heavy.entries.All()) {
-			counted.inFlight += e.work
+	for _, g := range p.lags.groups {
+		for kind := range g.waiting {
+			if g.waiting[kind].Len() > 0 && !(g.Brakes[kind].IsOn() && slices.Contains(p.lags.braked, g)) {
+				return fmt.Errorf("%d jobs wait for a brake of group %d that will let none go", g.waiting[kind].Len(), g.id)
+			}
 		}
 	}
 	for _, w := range p.writes.byTag {

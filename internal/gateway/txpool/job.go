@@ -115,8 +115,9 @@ type nature struct {
 	group       entry.Group   // the last that it waited for
 	needsGroup  bool          // and that is not in doubt
 	inOutage    bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging     entry.Group   // the last at whose window it waited
-	passed      []entry.Group // those at whose windows it has had its turn
+	lagging     entry.Group   // the last at whose brake it waited
+	passed      []entry.Group // those at whose brakes it has had its turn
+	gas         uint64        // of the run with which it last came to a brake
 	setbacks    int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
 	outlasted   uint8         // see protocol.Returned
 	reserved    bool          // its last run writes a key that the lane has reserved
@@ -388,7 +389,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	if j.mayMissClient {
 		p.memory.Results.Keep(j.tx.Hash, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, j.tx.Bytes()+outcome.Msgsize(), p.clock.Now())
 	}
-	p.sendToGroups(j, place)
+	p.sendToGroups(j, place, outcome.GasUsed)
 	p.noteAttempt(j)
 	p.end(j, nil)
 }

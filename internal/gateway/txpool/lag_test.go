@@ -1,6 +1,8 @@
 package txpool_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,4 +154,100 @@ func TestHostsThatGetTheLogLateHoldNothingBack(t *testing.T) {
 	n.pass(5 * time.Second)
 	_, longest := stop()
 	atMost(n, "the longest wait", longest, promptly)
+}
+
+// A hostsLoad sends calls of quiet through four gateways, to hosts that run a thousand a second.
+type hostsLoad struct {
+	*network
+	sent map[string][]*submission
+}
+
+func startHostsLoad(t *testing.T, perSecond map[string]int) *hostsLoad {
+	code := program.New().Push(1).Op(vm.CALLER, vm.SSTORE)
+	o := &hostsLoad{start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{quiet: {Code: code.Bytes()}}}), map[string][]*submission{}}
+	o.hostsNeed, o.vouchAhead = ms, true
+	for _, client := range slices.Sorted(maps.Keys(perSecond)) {
+		began := o.now
+		o.repeat(ms, func() {
+			for len(o.sent[client]) < perSecond[client]*int((o.now-began)/ms)/1000 {
+				g := o.gateways[len(o.sent[client])%len(o.gateways)]
+				o.sent[client] = append(o.sent[client], g.takeFrom(client, o.newAccount().call(0, quiet, nil)))
+			}
+		})
+	}
+	return o
+}
+
+// watch lets time pass, and returns the fewest and the most entries that the log took in a quarter of a second, and the hosts' worst lag.
+func (o *hostsLoad) watch(d time.Duration) (fewest, most int, lag time.Duration) {
+	var counts []int
+	for range d / (250 * ms) {
+		before := len(o.log)
+		for range 25 {
+			o.pass(10 * ms)
+			lag = max(lag, o.hostsFreeAt-o.now)
+		}
+		counts = append(counts, len(o.log)-before)
+	}
+	o.Logf("entries in each quarter of a second: %v; the worst lag: %v", counts, lag)
+	return slices.Min(counts), slices.Max(counts), lag
+}
+
+func TestALoadBeyondTheHostsSpeedIsCarriedSteadily(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"flood": 1500})
+	fewest, _, lag := o.watch(4 * time.Second)
+	atMost(o.network, "the hosts' lag at first", lag, 600*ms)
+	atMost(o.network, "entries short of the hosts' speed, at first", 250-fewest, 150)
+
+	fewest, most, lag := o.watch(4 * time.Second)
+	atMost(o.network, "the hosts' lag from then on", lag, 300*ms)
+	atMost(o.network, "entries short of the hosts' speed", 250-fewest, 25)
+	atMost(o.network, "entries beyond it", most-250, 25)
+}
+
+func TestTheRateFollowsTheHostsSpeedDownAndUp(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"flood": 800})
+	o.watch(time.Second)
+	o.hostsNeed = 4 * ms
+	fewest, _, _ := o.watch(5 * time.Second)
+	atMost(o.network, "entries short of the slow hosts' speed", 62-fewest, 45)
+	atMost(o.network, "their lag by then", o.hostsFreeAt-o.now, 300*ms)
+
+	o.hostsNeed = ms / 4
+	o.watch(4 * time.Second)
+	atMost(o.network, "a new call's wait", longestOf(o.burst("flood", 20, quiet, nil)), promptly)
+}
+
+func TestClientsShareSlowHostsEqually(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"large": 1200, "middling": 600, "small": 100})
+	o.watch(3 * time.Second)
+	first, firstSmall := len(o.log), len(o.sent["small"])
+	o.watch(3 * time.Second)
+
+	ordered := map[common.Hash]bool{}
+	for _, e := range o.log[first:] {
+		ordered[e.Hash] = true
+	}
+	count := func(client string) int {
+		return len(slices.DeleteFunc(slices.Clone(o.sent[client]), func(s *submission) bool { return !ordered[s.tx.Hash] }))
+	}
+	large, middling := count("large"), count("middling")
+	t.Logf("the large client got %d, and the middling one %d", large, middling)
+	atMost(o.network, "the difference between two clients that both want more", max(large-middling, middling-large), middling/10)
+	atMost(o.network, "the longest wait of one that wants less", longestOf(o.sent["small"][firstSmall:]), promptly)
+}
+
+func TestOneSlowReplicaHoldsNothingBack(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"client": 800})
+	o.slowReplicas = 1
+	o.watch(6 * time.Second)
+	atMost(o.network, "the longest wait", longestOf(o.sent["client"]), promptly)
+}
+
+func TestTwoSlowReplicasHoldWorkBack(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"client": 800})
+	o.slowReplicas = 2
+	o.watch(4 * time.Second)
+	_, most, _ := o.watch(2 * time.Second)
+	atMost(o.network, "entries in a quarter of a second, of which the slow replicas run 125", most, 140)
 }

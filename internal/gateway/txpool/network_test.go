@@ -78,6 +78,8 @@ type network struct {
 	hostsFreeAt     time.Duration
 	logReachesHosts time.Duration  // this long after it is written, however much of it there is
 	hostsJump       entry.Position // unless it is 0, they report their progress in steps of so many entries
+	// slowReplicas of each group's three need twice hostsNeed. The first is the one that gateways prefer.
+	slowReplicas int
 	// vouchAhead has hosts that lag give witnesses up to a key's first writer that they have yet to run, as real ones do.
 	vouchAhead bool
 	// fetchesLeaveLate has a lane's fetches leave only once the runs of their step are over, as real ones do.
@@ -292,6 +294,17 @@ func (n *network) attempts(hash common.Hash, seq uint64) (found []logged) {
 func (n *network) watermark() entry.Position {
 	done, _ := slices.BinarySearchFunc(n.log, n.now+1, func(e logged, at time.Duration) int { return cmp.Compare(e.doneAt, at) })
 	return entry.Position(done)
+}
+
+// slowWatermark is watermark for slowReplicas.
+func (n *network) slowWatermark() entry.Position {
+	var freeAt time.Duration
+	for i, e := range n.log {
+		if freeAt = max(freeAt, e.placedAt) + 2*n.hostsNeed; freeAt > n.now {
+			return entry.Position(i)
+		}
+	}
+	return entry.Position(len(n.log))
 }
 
 // witnessedAt returns the position as of which the hosts would give a key's witness.

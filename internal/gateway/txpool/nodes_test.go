@@ -506,10 +506,15 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 	})
 }
 
-func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (g *gateway) Replicas(entry.Group) int { return 3 }
+
+func (g *gateway) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	n := g.n
 	g.ask(others, nil, func() func() {
 		reached := n.watermark()
+		if max(replica, 0) < n.slowReplicas {
+			reached = n.slowWatermark()
+		}
 		if int(reached) == len(n.log) {
 			reached = entry.Forever
 		} else if n.hostsJump != 0 {

@@ -58,8 +58,10 @@ type World interface {
 	Find(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// FindRecent is Find in only as much of the log as the relays have, so it needs no history, and nil proves nothing.
 	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
-	// Progress asks a group's healthiest host how far it has got.
-	Progress(group entry.Group, done func(*protocol.ProgressReply, error))
+	// Replicas returns how many hosts a group has.
+	Replicas(group entry.Group) int
+	// Progress asks one of those, or brake.AnyReplica, how far it has got.
+	Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error))
 	// Samples returns one address of each group that hosts any.
 	Samples() []common.Address
 	// DryRun runs a transaction with predict.OnState, at a client's expense, on the state after all that was saved before the call.
@@ -191,6 +193,7 @@ func (p *Pool) Flush() time.Duration {
 		p.tellBacklog()
 	}
 	due := p.releaseParked()
+	p.releaseBraked()
 	p.emptyInboxes()
 	for p.runnable.Len() > 0 {
 		if j := p.runnable.Pop().job(); j != nil {
@@ -201,7 +204,7 @@ func (p *Pool) Flush() time.Duration {
 	p.startRescues(now)
 	p.flushHandOvers()
 	p.askAboutCopies()
-	due = min(due, p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
+	due = min(p.nextRelease(due), p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
 	switch {
 	case p.runnable.Len() > 0:
 		return now

@@ -8,26 +8,19 @@ import (
 	"weft.dev/weft/internal/platform/window"
 )
 
-// A gate is one client's window at one resource, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
+// A gate is one flow's window at the lane, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
 // While any job waits, there is work in flight, whose end will let that job go.
 type gate struct {
 	window.Window
 	key     windowKey
 	waiting fair.Queue[*job]
-
-	// A group's work ends in jumps. usedThen was in flight before the last.
-	landedAt time.Duration
-	usedThen int
 }
 
 // laneQueue counts jobs, from when they are prepared until the lane takes them out of its queue. Each of them holds a credit.
 // A client has a window for each flow, which is its transactions on one set of hot contracts. The lane's queue shares the time between clients.
 var laneQueue = &window.Resource{Target: 10 * time.Millisecond, First: 64, Least: 1}
 
-type windowKey struct {
-	resource   *window.Resource
-	client, id uint64
-}
+type windowKey struct{ client, id uint64 }
 
 // isOpen reports whether a job may pass that has not waited its turn.
 func (w *gate) isOpen() bool { return w.waiting.Len() == 0 && w.HasRoom() }
@@ -36,17 +29,17 @@ func (w *gate) isOpen() bool { return w.waiting.Len() == 0 && w.HasRoom() }
 func (p *Pool) windowOf(key windowKey) *gate {
 	w := p.windows[key]
 	if w == nil {
-		w = &gate{Window: window.New(key.resource), key: key}
+		w = &gate{Window: window.New(laneQueue), key: key}
 		p.windows[key] = w
 	}
 	return w
 }
 
-// release takes work out of flight, and lets jobs go in its place. grant must put a job's work in flight.
-func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
+// release takes work out of flight, and lets jobs go in its place.
+func (p *Pool) release(w *gate, work int) {
 	for w.Release(work); w.waiting.Len() > 0 && w.HasRoom(); {
 		next := dequeue(&w.waiting)
-		grant(next, w)
+		p.grantCredit(next, w)
 		p.wake(next)
 	}
 	if w.Used() == 0 {
@@ -55,7 +48,7 @@ func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
 }
 
 func (j *job) flowKey() windowKey {
-	return windowKey{laneQueue, j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
+	return windowKey{j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
 }
 
 // overloadsLane reports whether many of a client's senders wait for credit. A sender's later jobs wait for their nonces instead.
@@ -106,6 +99,6 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 func (p *Pool) returnCredit(j *job) {
 	if w := j.credit; w != nil {
 		j.credit = nil
-		p.release(w, j.credits, p.grantCredit)
+		p.release(w, j.credits)
 	}
 }

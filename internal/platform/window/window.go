@@ -34,9 +34,6 @@ func (w *Window) Used() int { return w.used }
 // HasRoom reports whether more work may be sent, however large that is.
 func (w *Window) HasRoom() bool { return w.used < int(w.size) }
 
-// IsHalfFull reports whether the window would be full if its work doubled.
-func (w *Window) IsHalfFull() bool { return 2*w.used >= int(w.size) }
-
 // Take puts work in flight.
 func (w *Window) Take(work int) { w.used += work }
 
@@ -60,12 +57,3 @@ func (w *Window) Adjust(work int, waited, trip time.Duration) {
 		w.size = max(w.size+float64(work)*float64(r.Target-waited)/float64(2*max(trip, waited, r.Target)), r.Least)
 	}
 }
-
-// AdjustWithin is Adjust for a sender that knows the window to be right at no more than a size.
-func (w *Window) AdjustWithin(size float64, work int, waited, trip time.Duration) {
-	w.size = min(w.size, size)
-	w.Adjust(work, waited, trip)
-}
-
-// Reopen makes the window as wide as a new one at least, for when the waits that have narrowed it were an outage's.
-func (w *Window) Reopen() { w.size = max(w.size, w.resource.First) }
