@@ -144,7 +144,8 @@ func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
 			after[i], changes = changes[0].After, changes[1:]
 		}
 	}
-	o.Digest, x.state.after = x.digest(*o, e.Rules), after
+	x.state.after = after
+	o.Digest = x.digest(*o, e.Rules)
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 }
 
