@@ -306,7 +306,7 @@ func (o gatewayWorld) Progress(group entry.Group, replica int, done func(*protoc
 		} else {
 			return nil, errors.New("the host does not answer")
 		}
-		return &protocol.ProgressReply{Light: reached, Heavy: reached}, nil
+		return &protocol.ProgressReply{Light: reached, Heavy: reached, Taken: entry.Forever}, nil
 	}, done)
 }
 

@@ -9,6 +9,7 @@
 package brake
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -18,22 +19,25 @@ import (
 
 const (
 	// A brake keeps the lag between target and limit, and comes on beyond limit. That bounds the wait for a read, or a witness of a busy key.
-	target = 100 * time.Millisecond
-	limit  = 2 * target
+	// Replicas that keep up trail by up to half of the target, since they take only results that have been settled.
+	target = 200 * time.Millisecond
+	limit  = 350 * time.Millisecond
 	// trendOver is how long a lag is watched to see whether it falls.
 	trendOver = 150 * time.Millisecond
-	// deliveryWithin is the most that the log's way to the hosts may add to both.
-	deliveryWithin = 450 * time.Millisecond
+	// deliveryWithin is the longest lag that may be put down to the log's way to the hosts.
+	deliveryWithin = 700 * time.Millisecond
 	// A lag beyond backlogFrom was not built up under a brake, so it may be an outage's.
 	backlogFrom = time.Second
 	// A group that has done nothing for stillAfter is down. A swamped host may take seconds for one heavy run, so that can't be short.
 	stillAfter = 2800 * time.Millisecond
 	// A brake comes off once it has not been needed for offAfter.
 	offAfter = 2 * time.Second
+	// forgetAfter bounds what a brake that stays on remembers of clients.
+	forgetAfter = time.Minute
 
 	// The group's speed is averaged over about speedOver, and a lag is brought to the target in about correctOver.
-	speedOver   = 300 * time.Millisecond
-	correctOver = 600 * time.Millisecond
+	speedOver   = 500 * time.Millisecond
+	correctOver = time.Second
 	// A rate that the hosts keep up with grows by a factor of e in growOver.
 	growOver = 700 * time.Millisecond
 	// A rate may be saved up for burst. A client that takes less than its share may borrow as much again.
@@ -60,8 +64,8 @@ type Brake struct {
 	speed float64 // gas a second, of these entries
 	// delivery is the part of the lag that less work would not shorten. A rate that went by it would shrink without end.
 	delivery time.Duration
-	// waited has the clients whose own entries have met a lag that is beyond the limit, and does not fall.
-	waited map[uint64]bool
+	// waited says when each client's own entries last met a lag that was beyond the limit, and did not fall. It is nil while the brake is off.
+	waited map[uint64]time.Duration
 
 	rate     float64 // gas a second, or 0 while the brake is off
 	credit   float64 // gas. Work may pass while this is not negative
@@ -92,7 +96,8 @@ func (b *Brake) IsOn() bool { return b.rate > 0 }
 //
 // A group that works off an outage's expensive entries looks just like one that is flooded. So a long lag holds only the clients that it has been seen to follow.
 func (b *Brake) Holds(client uint64) bool {
-	return b.IsOn() && (b.last.lag < backlogFrom || b.waited[client])
+	_, hasWaited := b.waited[client]
+	return b.IsOn() && (b.last.lag < backlogFrom || hasWaited)
 }
 
 // Take reports whether work may be sent now, however large it is, and if so counts it.
@@ -182,7 +187,7 @@ func (b *Brake) hear(now time.Duration, p progress) {
 // noteTrend puts the brake on if the lag stays beyond the limit. The entries are those that the group has just reached.
 func (b *Brake) noteTrend(now time.Duration, s sample, lacksLog bool, entries []sent) {
 	if s.lag <= b.delivery+limit {
-		b.trend, b.waited = sample{}, nil
+		b.trend = sample{}
 		return
 	}
 	b.neededAt = now
@@ -192,16 +197,14 @@ func (b *Brake) noteTrend(now time.Duration, s sample, lacksLog bool, entries []
 		return
 	case s.hasFallenSince(b.trend):
 	case lacksLog && s.lag <= deliveryWithin && s.isLevelWith(b.trend):
-		b.delivery = s.lag
+		b.delivery = s.lag - target
 	default:
-		if b.waited == nil {
-			b.waited = map[uint64]bool{}
-		}
-		for _, e := range entries {
-			b.waited[e.client] = true
-		}
 		if !b.IsOn() {
-			b.rate, b.credit, b.filledAt = leastRate, 0, now
+			b.rate, b.credit, b.filledAt, b.waited = leastRate, 0, now, map[uint64]time.Duration{}
+		}
+		maps.DeleteFunc(b.waited, func(_ uint64, at time.Duration) bool { return now-at > forgetAfter })
+		for _, e := range entries {
+			b.waited[e.client] = now
 		}
 	}
 	b.trend = s
@@ -236,7 +239,7 @@ func (b *Brake) tick(now time.Duration) {
 	case b.entries.Len() > 0 && now-b.movedAt > stillAfter:
 		*b = Brake{reached: b.reached, movedAt: b.movedAt, isStill: true}
 	case b.IsOn() && now-b.neededAt > offAfter:
-		b.rate = 0
+		b.rate, b.waited = 0, nil
 	case b.isWanted && b.lagAt(now) <= b.delivery+target:
 		b.fill(now)
 		b.rate *= 1 + min(float64(now-b.tickedAt)/float64(growOver), 1)

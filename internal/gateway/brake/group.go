@@ -22,16 +22,17 @@ const (
 const AnyReplica = -1
 
 // Each question wakes a host. So a group is asked after each askAfterGas, but no sooner than after busyEvery, and no later than after quietEvery.
-// Only of a group that is about as busy as that allows, or lags, is every replica asked.
+// Only of a group that is about as busy as that allows, or lags, is each replica asked. That goes on for closelyFor.
 const (
 	askAfterGas  = 2_000_000
 	pressedEvery = 50 * time.Millisecond
 	busyEvery    = 100 * time.Millisecond
 	quietEvery   = 1200 * time.Millisecond
+	closelyFor   = time.Second
 )
 
-// A replica that has said nothing for silentAfter, while others have, does not count.
-const silentAfter = 500 * time.Millisecond
+// A replica that has said nothing for silentAfter does not count. One that is swamped may take most of that to answer.
+const silentAfter = 2 * time.Second
 
 // A Group follows one group's progress, and has the brakes that go by it. The zero value is ready for use.
 //
@@ -43,13 +44,16 @@ type Group struct {
 	newest   entry.Position // of the entries that were sent
 	gas      uint64         // that was sent since the last question
 	askedAt  time.Duration
-	replicas []replica  // AnyReplica, and then each by its number
-	sorted   []progress // memory for middle
+	replicas []replica // AnyReplica, and then each by its number
+	// isClose means that the last question went to each replica, and that only their answers count.
+	isClose    bool
+	closeUntil time.Duration
+	sorted     []progress // memory for middle
 }
 
 // A replica is what one has last said.
 type replica struct {
-	isAsked, counts  bool
+	isAsked          bool
 	askedAt, heardAt time.Duration
 	progress         [Kinds]progress
 }
@@ -76,26 +80,36 @@ func (g *Group) Sent(now time.Duration, kind Kind, client, gas uint64, position 
 
 // Tick acts on the answers so far, and calls ask for each replica whose progress is wanted. Each such question must end in Hear.
 func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
-	isPressed := false
+	isPressed, hasWork := false, false
 	for kind := range Kinds {
 		b := &g.Brakes[kind]
-		if p, isKnown := g.middle(kind); isKnown {
+		if p, isKnown := g.middle(now, kind); isKnown {
 			b.hear(now, p)
 			isPressed = isPressed || b.isPressed(p.askedAt)
 		}
+		hasWork = hasWork || b.entries.Len() > 0
 		b.tick(now)
 	}
 	since := now - g.askedAt
 	isBusy := g.gas >= askAfterGas && since >= busyEvery
-	if isDue := isBusy || isPressed && since >= pressedEvery || since >= quietEvery; !isDue || !g.IsBusy() {
+	if isDue := isBusy || isPressed && since >= pressedEvery || since >= quietEvery; !isDue || !hasWork {
 		return
 	}
-	g.askedAt, g.gas = now, 0
+	if isPressed || isBusy && since < 2*busyEvery {
+		g.closeUntil = now + closelyFor
+	}
+	wasClose := g.isClose
+	g.askedAt, g.gas, g.isClose = now, 0, now < g.closeUntil
 	g.replicas = append(g.replicas, make([]replica, max(replicas+1-len(g.replicas), 0))...)
-	asksEach := isPressed || isBusy && since < 2*busyEvery
-	for i := range g.replicas {
+	for i := range replicas + 1 {
 		r := &g.replicas[i]
-		if isWanted := i <= replicas && asksEach == (i > 0); isWanted && !r.isAsked {
+		if g.isClose != (i > 0) {
+			continue
+		}
+		if g.isClose != wasClose { // it has had no chance to answer
+			r.heardAt = now
+		}
+		if !r.isAsked {
 			r.isAsked, r.askedAt = true, now
 			ask(i - 1)
 		}
@@ -109,26 +123,23 @@ func (g *Group) Hear(now time.Duration, number int, reply *protocol.ProgressRepl
 		return
 	}
 	of := func(begun entry.Position, agoMs int64) progress {
-		p := progress{reached: min(begun, g.newest), askedAt: r.askedAt, lacksLog: reply.Taken != 0 && begun >= reply.Taken}
+		p := progress{reached: min(begun, g.newest), askedAt: r.askedAt, lacksLog: begun >= reply.Taken}
+		if number != AnyReplica { // a quiet group takes the log in batches, which is no lag
+			p.reached = min(p.reached, reply.Taken)
+		}
 		if agoMs > 0 {
 			p.ranAt = now - time.Duration(agoMs)*time.Millisecond
 		}
 		return p
 	}
 	r.progress = [Kinds]progress{of(reply.Light, reply.LightAgoMs), of(reply.Heavy, reply.HeavyAgoMs)}
-	r.counts, r.heardAt = true, now
-	for i := range g.replicas {
-		// An answer from any replica is one of the others' again, so it counts only alone.
-		if other := &g.replicas[i]; now-other.heardAt > silentAfter || (i == 0) != (number == AnyReplica) {
-			other.counts = false
-		}
-	}
+	r.heardAt = now
 }
 
-func (g *Group) middle(kind Kind) (_ progress, isKnown bool) {
+func (g *Group) middle(now time.Duration, kind Kind) (_ progress, isKnown bool) {
 	g.sorted = g.sorted[:0]
 	for i := range g.replicas {
-		if r := &g.replicas[i]; r.counts {
+		if r := &g.replicas[i]; g.isClose == (i > 0) && now-r.heardAt <= silentAfter {
 			g.sorted = append(g.sorted, r.progress[kind])
 		}
 	}

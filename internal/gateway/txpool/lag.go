@@ -121,12 +121,24 @@ func (p *Pool) awaitHosts(j *job) bool {
 		if !p.passesAtOnce(j, b, q) {
 			j.nature.lagging = id
 			p.counts.Brakes++
-			p.enqueue(j, awaitingHosts, q, 0)
+			p.enqueue(j, awaitingHosts, q, p.flowAt(id, j))
 			return true
 		}
 		j.nature.passed = append(j.nature.passed, id)
 	}
 	return false
+}
+
+// flowAt keeps the jobs that have only their sender's account in a group apart from those that use its contracts.
+// Each of their senders comes only once, so they are few, and are not what has overloaded the group.
+func (p *Pool) flowAt(id entry.Group, j *job) uint64 {
+	accesses := j.prepared.Run.Result.Accesses
+	for i := range accesses {
+		if address := accesses[i].Key.Address; address != j.tx.From && p.world.GroupOf(address) == id {
+			return 0
+		}
+	}
+	return 1
 }
 
 // passesAtOnce spares a job the wait, and so a second run, if it would be next anyway. It would if its client is not ahead of any other.

@@ -523,7 +523,7 @@ func (g *gateway) Progress(group entry.Group, replica int, done func(*protocol.P
 		if n.down[group] {
 			return func() { done(nil, errors.New("no host answers")) }
 		}
-		reply := &protocol.ProgressReply{Light: reached, Heavy: reached}
+		reply := &protocol.ProgressReply{Light: reached, Heavy: reached, Taken: entry.Forever}
 		if n.logReachesHosts != 0 {
 			reply.Taken = reached
 		}

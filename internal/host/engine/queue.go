@@ -3,6 +3,7 @@ package engine
 import (
 	"container/heap"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,15 +24,21 @@ const (
 // A runQueue holds ready tasks until there is room for their outcomes. Light and heavy ones have one each, so that light ones pass.
 type runQueue struct {
 	waiting taskHeap
-	running int          // handed out, and not finished
-	ranAt   atomic.Int64 // the loop.Now at which a run of the group's own entries last ended. It needs no lock
+	running []entry.Position // of the tasks that are handed out, and not finished
+	ranAt   atomic.Int64     // the loop.Now at which a run of the group's own entries last ended. It needs no lock
 }
 
 func (q *runQueue) take(tasks []*schedule.Task, atOnce int, through entry.Position) []*schedule.Task {
-	for ; q.running < atOnce && len(q.waiting) > 0 && q.waiting[0].Position <= through; q.running++ {
-		tasks = append(tasks, heap.Pop(&q.waiting).(*schedule.Task))
+	for len(q.running) < atOnce && len(q.waiting) > 0 && q.waiting[0].Position <= through {
+		t := heap.Pop(&q.waiting).(*schedule.Task)
+		tasks, q.running = append(tasks, t), append(q.running, t.Position)
 	}
 	return tasks
+}
+
+func (q *runQueue) end(t *schedule.Task) {
+	i := slices.Index(q.running, t.Position)
+	q.running = slices.Delete(q.running, i, i+1)
 }
 
 func (e *Engine) queueOf(t *schedule.Task) *runQueue {
@@ -50,7 +57,7 @@ func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 		heap.Push(&e.queueOf(t).waiting, t)
 	}
 	clear(buffer)
-	unfinished := e.lightRuns.running + len(e.lightRuns.waiting)
+	unfinished := len(e.lightRuns.running) + len(e.lightRuns.waiting)
 	e.isCrowded.Store(unfinished >= 2*tasksAtOnce)
 	// A small batch is stored once, when its last run has ended.
 	isAmidBatch := unfinished > 0 && len(prefix) < 8*fewEntries
@@ -72,7 +79,7 @@ func (e *Engine) progress() *protocol.ProgressReply {
 	defer e.mu.Unlock()
 	if runner := e.sharing.progress.Load(); runner != nil && e.sharing.following.Load() && e.IsCurrent() {
 		own := *runner
-		own.Light, own.Heavy = e.lightRuns.begun(runner.Light), e.heavyRuns.begun(runner.Heavy)
+		own.Taken, own.Light, own.Heavy = e.graph.Watermark(), e.lightRuns.ended(runner.Light), e.heavyRuns.begun(runner.Heavy)
 		return &own
 	}
 	taken := e.graph.Watermark()
@@ -80,8 +87,8 @@ func (e *Engine) progress() *protocol.ProgressReply {
 		taken = entry.Forever
 	}
 	return &protocol.ProgressReply{
-		Taken: taken,
-		Light: e.lightRuns.begun(taken), LightAgoMs: e.lightRuns.ranAgoMs(),
+		Taken: e.graph.Watermark(),
+		Light: e.lightRuns.ended(taken), LightAgoMs: e.lightRuns.ranAgoMs(),
 		Heavy: e.heavyRuns.begun(taken), HeavyAgoMs: e.heavyRuns.ranAgoMs(),
 	}
 }
@@ -101,9 +108,17 @@ func (q *runQueue) begun(taken entry.Position) entry.Position {
 	return taken
 }
 
+// ended is begun, but stops before the tasks that are running too. A chain of entries has only one at a time that is ready, however long it is.
+func (q *runQueue) ended(taken entry.Position) entry.Position {
+	if len(q.running) > 0 {
+		return min(slices.Min(q.running)-1, q.begun(taken))
+	}
+	return q.begun(taken)
+}
+
 // finish is called with the lock held.
 func (e *Engine) finish(t *schedule.Task, outcome *entry.Outcome) {
-	e.queueOf(t).running--
+	e.queueOf(t).end(t)
 	e.graph.Finish(t, outcome)
 }
 
@@ -111,7 +126,7 @@ func (e *Engine) finish(t *schedule.Task, outcome *entry.Outcome) {
 func (e *Engine) leaveCrashed(t *schedule.Task, crash *evm.Result) {
 	e.env.Log.Error("an entry can't be run", "position", t.Position, "why", crash.Err, "stack", string(crash.Stack))
 	e.stuckAt(t.Position, fmt.Errorf("can't be run: %w", crash.Err))
-	e.change(func() { e.queueOf(t).running-- })
+	e.change(func() { e.queueOf(t).end(t) })
 }
 
 // A taskHeap gives the earliest in the log first.

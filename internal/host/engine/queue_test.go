@@ -68,7 +68,7 @@ func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
 						bytes += outcomeBytes
 					}
 				}
-				return bytes, e.lightRuns.running+e.heavyRuns.running > 0
+				return bytes, len(e.lightRuns.running)+len(e.heavyRuns.running) > 0
 			}
 			check := func() (busy bool) {
 				bytes, busy := inMemory()

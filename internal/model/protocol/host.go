@@ -67,11 +67,12 @@ type WitnessReply struct {
 	Watermark entry.Position
 }
 
-// A ProgressReply has the positions up to which a host has begun the light and the heavy entries, but for those
-// that lack an input. It has entry.Forever if the host has all of the log, and no such entry waits for a core.
+// A ProgressReply has the positions up to which a host has run the light entries and begun the heavy ones, but for those
+// that lack an input. They are entry.Forever if it has no work, and knows of no more of the log than it has.
+// A replica that takes its runner's results repeats what the runner has last said.
 type ProgressReply struct {
 	Light, Heavy entry.Position
-	Taken        entry.Position // up to here it has the log. 0 says nothing
+	Taken        entry.Position // up to here this very host has the log
 	// The positions move in jumps, which may be seconds apart on a swamped host. These say how long ago a run of each kind ended, or are 0 if none has.
 	LightAgoMs, HeavyAgoMs int64
 }
