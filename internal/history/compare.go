@@ -11,8 +11,8 @@ import (
 // compare compares a record with its settlement, which describes the receipt that a gateway gave out.
 // No block is sealed without that. Only a recovery has records whose settlements are lost.
 //
-// If they differ, some node is faulty, and history can't tell which. So the writer stops, and drops all that it has
-// not stored yet. The next writer tries again, and gets past the block if the fault was this one's.
+// If they differ, the writer stops, and drops all that it has not stored yet. Other nodes run the entry too, and this node is put in
+// quarantine if they outvote it. The next writer tries again, and gets past the block if the fault was this one's.
 func compare(r *segment.Record, given *entry.Settlement) error {
 	if given == nil {
 		return nil
@@ -27,7 +27,7 @@ func compare(r *segment.Record, given *entry.Settlement) error {
 // ErrOtherReceipt is what CheckRecord fails with.
 var ErrOtherReceipt = errors.New("a receipt in history differs")
 
-// CheckRecord fails unless another run of a record's entry has given the same receipt.
+// CheckRecord fails unless another run of a record's entry has given the same receipt and, if the record has a Digest, the same writes.
 // For a record that a recovery has sealed without its settlement, that is the only check.
 func CheckRecord(r *segment.Record, rerun *entry.Outcome) error {
 	sealed, own := settlementOf(r), rerun.Settlement(r.Entry.Sender, r.Entry.Nonce)
@@ -39,15 +39,16 @@ func CheckRecord(r *segment.Record, rerun *entry.Outcome) error {
 
 // settlementOf returns as much of one as agree and describe read.
 func settlementOf(r *segment.Record) entry.Settlement {
-	return entry.Settlement{Verdict: r.Verdict, GasUsed: r.GasUsed, Receipt: r.ReceiptChecksum()}
+	return entry.Settlement{Verdict: r.Verdict, GasUsed: r.GasUsed, Receipt: r.ReceiptChecksum(), Digest: r.Digest}
 }
 
 func describe(s *entry.Settlement) string {
-	return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x", s.Verdict, s.GasUsed, s.Receipt)
+	return fmt.Sprintf("verdict %d, gas %d and logs with checksum %016x (digest %016x)", s.Verdict, s.GasUsed, s.Receipt, s.Digest)
 }
 
 func agree(own, given *entry.Settlement) bool {
 	// A void gives no receipt, so the sequencers' own settlements of voids have no checksum.
 	sameReceipt := given.Verdict == entry.Void || given.Receipt == own.Receipt
-	return given.Verdict == own.Verdict && given.GasUsed == own.GasUsed && sameReceipt
+	sameWrites := given.Digest == own.Digest || given.Digest == 0 || own.Digest == 0
+	return given.Verdict == own.Verdict && given.GasUsed == own.GasUsed && sameReceipt && sameWrites
 }

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/checkpoint"
 	"weft.dev/weft/internal/history/objects"
@@ -72,6 +73,7 @@ type historian struct {
 	vows    *checkpoint.Keeper
 	metrics *metrics
 	audit   *audit
+	referee *remote.Referee
 	round   time.Duration
 
 	// wanted is the last block that a backup is waiting for.
@@ -129,7 +131,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.store = catalog.LineageOf(&roster).In(objects.WithDeadlines(store))
 	h.catalog = catalog.New(h.store, env.Cluster)
 	h.library, h.vows, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
-	h.audit = newAudit(h)
+	h.audit, h.referee = newAudit(h), remote.NewReferee(ctx, env)
 	h.serve()
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)

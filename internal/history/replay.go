@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +52,7 @@ type replayed struct {
 	encoded       []segment.Encoded // the same. They are good until the next block but one is replayed
 	code          [][]byte          // that the block brought, created or took from an earlier block, which may be dropped before it
 	contradiction error             // from the first record that differs from its settlement
+	contradicted  *entry.Work       // that record's
 }
 
 // replay runs a block. behind is as for coresFor.
@@ -69,6 +69,9 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*repla
 	records, encoded, contradictions := make([]*segment.Record, len(jobs)), make([]segment.Encoded, len(jobs)), make([]error, len(jobs))
 	keep := func(core int, j *job) {
 		o, record := j.outcome, j.record
+		if note := b.notes[j.index]; note != nil && note.IsAgreed() {
+			record.Digest = o.Digest // which compare checks
+		}
 		present.outcomes[j.index] = result{o.Verdict, o.Changes, o.Code}
 		records[j.index], encoded[j.index], contradictions[j.index] = record, encoders[core].Encode(record), compare(record, b.notes[j.index])
 	}
@@ -94,7 +97,11 @@ func (r *replayer) replay(ctx context.Context, b *block, behind float64) (*repla
 		code = append(append(code, present.outcomes[i].code...), jobs[i].Code...)
 	}
 	r.metrics.entries.Add(float64(len(records)))
-	return &replayed{records, encoded, code, cmp.Or(contradictions...)}, lost
+	ran := &replayed{records: records, encoded: encoded, code: code}
+	if i := slices.IndexFunc(contradictions, func(err error) bool { return err != nil }); i >= 0 {
+		ran.contradiction, ran.contradicted = contradictions[i], jobs[i].Work
+	}
+	return ran, lost
 }
 
 func (r *replayer) nextEncoders() []*segment.Encoder {

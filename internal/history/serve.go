@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -201,7 +202,11 @@ func (h *historian) statePart(ctx context.Context, r *segment.Record) (*entry.Ou
 	if err != nil {
 		return nil, err
 	}
-	return protocol.StatePart.Of(outcome), nil
+	outcomes := []*entry.Outcome{outcome}
+	if err := h.agreeOn(ctx, []*segment.Record{r}, outcomes); err != nil {
+		return nil, err
+	}
+	return protocol.StatePart.Of(outcomes[0]), nil
 }
 
 func (h *historian) entries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesReply, error) {
@@ -240,6 +245,7 @@ func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayReq
 	for _, r := range records {
 		h.env.FollowRules(r.Entry.Rules)
 	}
+	outcomes := make([]*entry.Outcome, len(records))
 	reply.Results, err = resultPage(len(records), runtime.GOMAXPROCS(0), func() func(int) (protocol.Result, error) {
 		runner := NewRunner(h.env.Cluster.ChainID, h.library)
 		return func(i int) (protocol.Result, error) {
@@ -247,13 +253,24 @@ func (h *historian) replayGroup(ctx context.Context, request *protocol.ReplayReq
 			if err != nil {
 				return protocol.Result{}, err
 			}
+			outcomes[i] = outcome
 			return protocol.ResultOf(records[i].Entry, outcome, request.Group), nil
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	if n := len(reply.Results); n < len(records) {
+	n := len(reply.Results)
+	own := slices.Clone(outcomes[:n])
+	if err := h.agreeOn(ctx, records[:n], outcomes); err != nil {
+		return nil, err
+	}
+	for i := range own {
+		if outcomes[i] != own[i] {
+			reply.Results[i] = protocol.ResultOf(records[i].Entry, outcomes[i], request.Group)
+		}
+	}
+	if n < len(records) {
 		reply.Through = records[n-1].Entry.Position
 	}
 	return reply, nil

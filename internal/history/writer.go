@@ -45,6 +45,7 @@ type writer struct {
 	blocks uint64                // in a segment, at most
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 
+	askOthers    func(context.Context, *entry.Work)
 	keepUnsealed func(context.Context, *running)
 	mayGive      func(block uint64) string // names another node that may have it
 }
@@ -79,6 +80,7 @@ func (h *historian) newWriter(after uint64) *writer {
 		droppedBefore: h.catalog.DroppedBefore(), log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
+		askOthers: h.askOthers,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.awaitStored(ctx)) }
 	return w
@@ -155,6 +157,9 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	if err := w.checkBlock(ctx, ran); err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
+		if ran.contradicted != nil && w.askOthers != nil {
+			w.askOthers(ctx, ran.contradicted)
+		}
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
 			return nil
 		}

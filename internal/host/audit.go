@@ -3,11 +3,9 @@ package host
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
@@ -16,34 +14,26 @@ import (
 
 const (
 	auditEvery = 2 * time.Second
-	// Other groups are asked in fewer rounds, because that may take a new connection.
-	roundsPerSample = 5
 	// firstVotePatience is how long a host waits for its replicas to compare a store that it has just opened.
 	// Then it answers from that store all the same, since it may be the only one of its group that works.
 	firstVotePatience = 3 * time.Second
 	surveyPause       = 50 * time.Millisecond
 )
 
-// audit compares everything with the other replicas, and a sample with other
-// groups. Once all replicas have confirmed the last result, it sends nothing.
+// audit compares the store's tally with the other replicas'. That finds what has gone bad after it was agreed, in memory or on a disk.
+// Once all replicas have confirmed the last result, it sends nothing.
 func (r *replica) audit(ctx context.Context) error {
 	var confirmed uint64
-	for round := 0; ; round++ {
+	for {
 		// By the time that it is asked about, the others have this position too.
 		count, at := r.store.Count(), r.position()
 		if !wait.For(ctx, wait.UntilBeat(auditEvery)) {
 			return ctx.Err()
 		}
-		r.store.NoteChecked(r.checkedAfter(0))
-		if count != confirmed || r.abstains(entry.Forever) {
+		if count != confirmed {
 			peers := r.compare(ctx, at)
 			if len(peers) == len(r.others()) && !slices.ContainsFunc(peers, func(p peer) bool { return p.At != at || p.differs }) {
 				confirmed = count
-			}
-		}
-		if e := r.engines.Running(); e != nil && round%roundsPerSample == 0 {
-			if shared := e.TakeSample(); shared != nil {
-				r.compareOutcome(ctx, shared)
 			}
 		}
 	}
@@ -75,20 +65,14 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 		}
 	}
 	with, against := countVotes(own, votes)
-	if r.abstains(at) {
-		with--
-	}
 	switch {
-	case against > with && (against > 1 || r.refuted.Load() != nil): // a copy that abstains still stands for its source
+	case against > with:
 		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
 	case against >= with && against > 0:
 		r.dispute(at)
 	case with > 1:
-		if p := r.refuted.Load(); p == nil || entry.Position(*p) <= at {
-			r.refuted.Store(nil)
-			r.disputed.Store(false)
-		}
-		r.noteAgreement(at)
+		r.disputed.Store(false)
+		r.store.NoteChecked(at)
 	}
 	return peers
 }
@@ -131,33 +115,4 @@ func countVotes[T comparable](own T, others []T) (with, against int) {
 		}
 	}
 	return counts[own], against
-}
-
-// compareOutcome asks one host of another participant and, if it differs, all participants.
-func (r *replica) compareOutcome(ctx context.Context, shared *engine.Sample) {
-	poll := func(hosts ...*peers.Member) (with, against int) {
-		var votes []uint64
-		for _, outcome := range askAll(ctx, hosts, func(ctx context.Context, m *peers.Member) (*entry.Outcome, error) {
-			return protocol.Await.Call(ctx, m.Peer, &protocol.AwaitRequest{Position: shared.Position})
-		}) {
-			votes = append(votes, outcome.Digest)
-		}
-		r.life.compared.Add(float64(len(votes)))
-		return countVotes(shared.Digest, votes)
-	}
-	all := r.env.Network.Others(r.env.Network.Participants(shared.Groups))
-	foreign := slices.DeleteFunc(slices.Clone(all), func(m *peers.Member) bool { return m.Group == r.env.Self.Group })
-	if len(foreign) == 0 {
-		return
-	}
-	if _, against := poll(foreign[rand.IntN(len(foreign))]); against == 0 {
-		return
-	}
-	with, against := poll(all...)
-	r.life.disagreements.Inc()
-	r.env.Log.Error("participants disagree on an outcome", "position", shared.Position, "with", with, "against", against)
-	// Counting only those who answer would let a silent third group turn a tie into a verdict.
-	if 2*against > len(all)+1 {
-		r.store.Condemn(fmt.Errorf("%d hosts agree on another outcome at position %d", against, shared.Position))
-	}
 }

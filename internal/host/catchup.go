@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -25,7 +24,7 @@ const (
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() || r.mayHaveTheFault(ctx, p) })
+	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
 	if r.env.Self.Archive {
 		return r.catchUpArchive(ctx, replicas)
 	}
@@ -62,9 +61,7 @@ func (r *replica) applyFromAny(ctx context.Context, replicas []peer) error {
 		if err == nil || r.store.Err() != nil || ctx.Err() != nil {
 			return err
 		}
-		if !errors.Is(err, errUnchecked) {
-			r.env.Log.Warn("can't catch up with a replica's results", "replica", p.Name, "error", err)
-		}
+		r.env.Log.Warn("can't catch up with a replica's results", "replica", p.Name, "error", err)
 	}
 	return nil
 }
@@ -106,7 +103,7 @@ func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
 	return errCopied
 }
 
-// applyFrom applies a peer's results, until a page has reached the peer's end or a result that is not checked.
+// applyFrom applies a peer's results, until a page has reached the peer's end.
 func (r *replica) applyFrom(ctx context.Context, p peer) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	pages, after := make(chan *protocol.OutcomesReply), r.position()
@@ -117,30 +114,13 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 	tasks.Go(func() error {
 		defer r.life.showProgress(0, 0, 0)
 		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())
-		var limit entry.Position
 		for page := range pages {
-			if page.Through > limit {
-				var err error
-				if limit, err = r.checkedBy(ctx, p); err != nil {
-					return err
-				}
-			}
-			unchecked := slices.IndexFunc(page.Results, func(result protocol.Result) bool { return result.Record.Position > limit })
-			if unchecked >= 0 && r.mustCopy() {
-				r.store.NoteCopied(page.Through)
-				unchecked = -1
-			} else if unchecked >= 0 {
-				page.Results, page.Through = page.Results[:unchecked], page.Results[unchecked].Record.Position-1
-			}
 			r.reach(r.store, page.Reached)
 			if err := r.store.Apply(page.Results, page.Through); err != nil {
 				return err
 			}
 			r.life.adopted.Add(float64(len(page.Results)))
 			r.engines.NoteStored(page.Through)
-			if unchecked >= 0 {
-				return errUnchecked
-			}
 			gap := page.Stored - min(page.Stored, page.Through)
 			// The end moves on meanwhile, so what counts is how fast the gap closes.
 			if gap >= gapAtFirst {

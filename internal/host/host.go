@@ -1,6 +1,7 @@
 // Package host is one replica of one group. It follows the log, runs the group's
 // entries, stores its own contracts' state, and tells others what it found.
-// One replica at a time runs all entries. The others run only those whose results no settlement has confirmed.
+// One replica at a time runs all entries. The others take its results, and run only those that no settlement matches.
+// No result is stored, or told to anybody, unless two runs on different machines have given it.
 //
 // Package engine does all that. This package opens the store, brings it to where the log can continue it, compares it
 // with the other replicas', and replaces it if it is damaged or wrong.
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/folders"
 	"weft.dev/weft/internal/host/store"
@@ -37,8 +39,6 @@ type host struct {
 	engines *engine.Series
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
-	// wrongAt is where a second run has refuted a store that was then set aside.
-	wrongAt entry.Position
 	// damage is what broke a store that is to be opened again.
 	damage error
 	// retrying says that the store has just failed to open, and nothing could replace it.
@@ -50,9 +50,13 @@ type host struct {
 }
 
 // Run is the host's role.
-func Run(ctx context.Context, env *node.Env) error {
+func Run(ctx context.Context, env *node.Env) error { return RunMiscomputing(ctx, env, nil) }
+
+// RunMiscomputing is Run for tests, with a function that may spoil each of the host's own runs.
+func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.Entry, *evm.Result)) error {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(ctx, env)}
+	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env)}
+	h.engines.Miscompute = miscompute
 	h.life = newLifeMetrics(h)
 	h.serveState()
 	env.OnHealth(h.describe)
@@ -64,7 +68,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	var snapshots sync.WaitGroup
 	defer snapshots.Wait()
 	defer cancel()
-	snapshots.Go(func() { snapshot.Serve(ctx, env, func(dir string) error { return h.checkpoint(ctx, dir) }) })
+	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
 
 	for err := error(nil); ; {
 		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {
@@ -73,9 +77,6 @@ func Run(ctx context.Context, env *node.Env) error {
 				return err
 			}
 		case errors.Is(err, store.ErrCorrupt), errors.Is(err, store.ErrDiverged), errors.Is(err, errUnconfirmed):
-			if errors.Is(err, store.ErrDiverged) {
-				h.engines.WithdrawObjections()
-			}
 			if err := h.setAside(err); err != nil {
 				return err
 			}

@@ -11,7 +11,7 @@ import (
 // lifeMetrics tell of a host's stores: how they are kept, checked and rebuilt.
 type lifeMetrics struct {
 	corrupt, diverged, copied, adopted    prometheus.Counter
-	compared, disagreements               prometheus.Counter
+	compared                              prometheus.Counter
 	bytesLeft, positionsLeft, secondsLeft prometheus.Gauge
 }
 
@@ -39,8 +39,7 @@ func newLifeMetrics(h *host) *lifeMetrics {
 		diverged:      counter("diverged_total", "Stores set aside because they were outvoted."),
 		copied:        counter("snapshots_copied_total", "Snapshots copied from other replicas."),
 		adopted:       counter("adopted_total", "Results taken from other replicas to catch up."),
-		compared:      counter("compared_total", "Digests compared with other hosts'."),
-		disagreements: counter("disagreements_total", "Sampled outcomes on which participants differed. Any is an alarm."),
+		compared:      counter("compared_total", "Digests compared with other replicas'."),
 		bytesLeft:     gauge("rebuild_bytes_left", "What remains to copy of a snapshot."),
 		positionsLeft: gauge("rebuild_positions_left", "How far ahead the replica is whose results are being applied."),
 		secondsLeft:   gauge("rebuild_seconds_left", "About how long the present step of catching up will take."),

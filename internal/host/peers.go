@@ -22,13 +22,12 @@ const surveyTimeout = 500 * time.Millisecond
 // servePeers answers what needs only the store. A host that is catching up does
 // too, so that replicas which restart together reach the furthest of them.
 func (h *host) servePeers() {
-	protocol.Checked.Handle(h.env.Server, h.checked)
 	protocol.Stock.Handle(h.env.Server, h.stock)
 	protocol.Scrub.Handle(h.env.Server, h.prove)
 	protocol.Outcomes.Handle(h.env.Server, h.outcomes)
 }
 
-func (h *host) stock(ctx context.Context, request *protocol.StockRequest) (_ *protocol.StockReply, err error) {
+func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *protocol.StockReply, err error) {
 	r := h.replica.Load()
 	if r == nil {
 		return nil, h.notReady()
@@ -38,9 +37,6 @@ func (h *host) stock(ctx context.Context, request *protocol.StockRequest) (_ *pr
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
-	if r.abstains(reply.At) && rpc.CallerRole(ctx) == cluster.Host {
-		reply.At = max(min(reply.At, r.store.Checks().Through), reply.Oldest)
-	}
 	reply.Tally, err = r.store.Tally(reply.At)
 	return reply, err
 }
@@ -84,16 +80,13 @@ func (r *replica) scanOnTrial(ctx context.Context, request *protocol.ScanRequest
 	return r.store.Scan(request)
 }
 
-// checkpoint makes a snapshot. The replicas that are up first vote on any unchecked results in it.
-func (h *host) checkpoint(ctx context.Context, dir string) error {
+// checkpoint makes a snapshot.
+func (h *host) checkpoint(dir string) error {
 	r := h.replica.Load()
 	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
 		return h.notReady()
 	}
 	if err := r.store.Checkpoint(dir); err != nil {
-		return err
-	}
-	if err := r.voteOnUnchecked(ctx); err != nil {
 		return err
 	}
 	if err := snapshot.MarkOrigin(h.env.FS, dir, r.origin); err != nil {

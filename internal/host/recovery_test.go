@@ -344,7 +344,7 @@ func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {
 	r.Run(100)
 	r.Stop(third)
 	plant(t, r, first)
-	r.LaunchBehind(first, &hosttest.Censor{PrunedThrough: storedEnd(t, r, first)}) // so no second run shows its fault
+	r.StartHost(first)
 	for _, name := range replicas[:2] {
 		r.Until(name+" stops answering", func() bool { return strings.Contains(r.Env(name).NotReady(), "no majority") })
 	}
@@ -355,32 +355,6 @@ func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {
 	if r.Metric(second, "weft_host_diverged_total") > 0 {
 		t.Error("the right host gave up its state")
 	}
-}
-
-// The other groups' hosts are made to tell another digest, which is how a wrong input looks from here.
-func TestAHostOutvotedByOtherParticipantsRebuilds(t *testing.T) {
-	if clocktest.Run(t, TestAHostOutvotedByOtherParticipantsRebuilds) {
-		return
-	}
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	for _, m := range r.Operator.Others(r.Operator.Participants([]entry.Group{0, 1})) {
-		if m.Name == first {
-			continue
-		}
-		honest := r.Operator.Member(first).Peer
-		protocol.Await.Handle(r.Env(m.Name).Server, func(ctx context.Context, request *protocol.AwaitRequest) (*entry.Outcome, error) {
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
-			defer cancel()
-			outcome, err := protocol.Await.Call(ctx, honest, request)
-			if err != nil {
-				return nil, rpc.Errorf(rpc.NotReady, "%v", err)
-			}
-			outcome.Digest++
-			return outcome, nil
-		})
-	}
-	expectCounted(r, first, "diverged")
 }
 
 func TestADiskHoldsNoForeignState(t *testing.T) {

@@ -28,16 +28,12 @@ const watchEvery = time.Second
 // An engine may take seconds to warm up. So each that follows one which never caught up may lag for twice as many looks, up to these.
 const mostLaggingLooks = 16
 
-// After outrunLooks in a row at which a host has not gained on the log, it copies even unchecked results.
-const outrunLooks = 3
-
 // A host that is late runs its entries itself, unless a peer has worthCopying more results.
 const worthCopying = 200
 
 var (
 	errCopied    = errors.New("a peer's store has been copied")
 	errBehind    = errors.New("a peer is seconds ahead")
-	errUnchecked = errors.New("only the peer has computed its next result")
 	errNoHistory = errors.New("this network keeps only its retention")
 	errDisputed  = errors.New("its state differs from another replica's, and no majority says which is right")
 )
@@ -49,6 +45,7 @@ var (
 //   - The store is always the result of a prefix of the log: results are appended in order, and a snapshot replaces it only once that is whole.
 //   - No engine runs on the store, and so no client reads it, until it is known to be this group's (claim) and of this log (link).
 //   - Results come from a peer only if its tally equals the store's where both have one, and it is not disputed.
+//   - Each result rests on two runs, whoever gives it, so a copy of a peer's results or snapshot needs no run here.
 //   - No engine runs while the replica is disputed.
 //   - A store that may be its group's last is given up only once something else can rebuild it.
 type replica struct {
@@ -59,11 +56,9 @@ type replica struct {
 	copied   bool // the store is a fresh snapshot: on a slow link, another would be no closer
 	linked   bool // see link
 	disputed atomic.Bool
-	stranded atomic.Bool                       // when last asked, the log did not reach back to the store
-	lent     atomic.Bool                       // results have gone to someone who needs more
-	outrun   atomic.Bool                       // the last engine did not gain on the log
-	refuted  atomic.Pointer[engine.Refutation] // why it is disputed, unless by a tie
-	alarm    chan struct{}                     // follows each setting of disputed
+	stranded atomic.Bool   // when last asked, the log did not reach back to the store
+	lent     atomic.Bool   // results have gone to someone who needs more
+	alarm    chan struct{} // follows each setting of disputed
 	voting   wait.Mutex
 
 	mayLagFor    int   // looks, before the engine is left for a peer's results
@@ -78,7 +73,7 @@ func (r *replica) run(ctx context.Context) error {
 	defer r.replica.Store(nil)
 	defer r.env.Withdraw(protocol.TopicStoreSide)
 	tasks, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits, r.recheckCopies, r.recheckDiffering, r.recheckTied} {
+	for _, task := range []func(context.Context) error{r.advance, r.audit, r.sync, r.prune, r.scrub, r.mend, r.reportCredits} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error {
@@ -97,12 +92,10 @@ func (r *replica) position() entry.Position {
 }
 
 func (r *replica) advance(ctx context.Context) error {
-	recheckNewest := sync.OnceFunc(func() { r.recheckNewest(ctx) })
 	for patience := firstVotePatience; ctx.Err() == nil; patience = 0 {
 		peers := r.seekVote(ctx, patience)
 		if r.disputed.Load() {
-			r.env.SetNotReady(r.whyDisputed())
-			r.dropRefuted(ctx)
+			r.env.SetNotReady(errDisputed.Error())
 			wait.For(ctx, watchEvery/4)
 			continue
 		}
@@ -117,7 +110,6 @@ func (r *replica) advance(ctx context.Context) error {
 			return err
 		}
 		r.copied = false
-		r.outrun.Store(false)
 		if r.stranded.Load() {
 			if err := r.findLog(ctx, r.position(), false); err != nil {
 				if err := r.bridge(ctx, rpc.CodeOf(err) == rpc.Pruned); err != nil {
@@ -127,9 +119,6 @@ func (r *replica) advance(ctx context.Context) error {
 			}
 		}
 		r.stranded.Store(false)
-		if recheckNewest(); r.disputed.Load() {
-			continue
-		}
 		// The log may not give again what has come from elsewhere, so that is durable before the host is ready.
 		if r.store.Count() > 0 && r.position() > r.store.Durable() {
 			if err := r.store.Sync(); err != nil {
@@ -139,7 +128,7 @@ func (r *replica) advance(ctx context.Context) error {
 		err = r.followUntilBehind(ctx)
 		if rpc.CodeOf(err) == rpc.Pruned {
 			r.stranded.Store(true)
-		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, engine.ErrRunnerDiffers) {
+		} else if !errors.Is(err, errBehind) && !errors.Is(err, errDisputed) && !errors.Is(err, engine.ErrContradicted) {
 			return err
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
@@ -151,16 +140,9 @@ func (r *replica) advance(ctx context.Context) error {
 // dispute has the host stop answering at once.
 func (r *replica) dispute(at entry.Position) {
 	if !r.disputed.Swap(true) {
-		r.env.Log.Error("the host stops answering", "why", r.whyDisputed(), "position", at)
+		r.env.Log.Error("the host stops answering", "why", errDisputed, "position", at)
 		wait.Signal(r.alarm)
 	}
-}
-
-func (r *replica) whyDisputed() string {
-	if p := r.refuted.Load(); p != nil {
-		return p.Error() + ", and no majority says which is right"
-	}
-	return errDisputed.Error()
 }
 
 // findLog fails unless a relay has the group's entries after a position. With fromGenesis, relays spare all of those for some seconds.
@@ -235,9 +217,7 @@ func (r *replica) watchReturns(ctx context.Context) error {
 func (r *replica) watch(ctx context.Context) error {
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.folders.Path(CopyFolder)) })
 	var due entry.Position // the engine's at the previous look
-	var lag entry.Position // behind that
-	var losing int         // the looks since the lag last shrank
-	var lagging int        // and since there was none
+	var lagging int        // the looks since the store was last not behind that
 	for range wait.Every(ctx, watchEvery) {
 		e := r.engines.Running()
 		if e == nil {
@@ -248,11 +228,7 @@ func (r *replica) watch(ctx context.Context) error {
 				return err
 			}
 		}
-		before := lag
-		lag = due - min(due, r.position())
-		if losing++; lag == 0 || lag < before {
-			losing = 0
-		}
+		lag := due - min(due, r.position())
 		if lagging++; lag == 0 {
 			lagging = 0
 		}
@@ -264,7 +240,7 @@ func (r *replica) watch(ctx context.Context) error {
 		}
 		// A peer that is no further is slow for the same reason, and of no help.
 		isAhead := func(p peer) bool { return p.Stored >= due && r.position() < due }
-		if r.outrun.Store(losing >= outrunLooks); lagging > r.mayLagFor && r.canCopy(ctx, isAhead) {
+		if lagging > r.mayLagFor && r.canCopy(ctx, isAhead) {
 			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
@@ -275,12 +251,5 @@ func (r *replica) watch(ctx context.Context) error {
 
 // canCopy reports whether a peer that is far enough ahead has results that this host may take.
 func (r *replica) canCopy(ctx context.Context, isAhead func(peer) bool) bool {
-	replicas := r.survey(ctx, r.position())
-	return slices.ContainsFunc(replicas, func(p peer) bool {
-		if !isAhead(p) || !p.usable() || r.mayHaveTheFault(ctx, p) {
-			return false
-		}
-		checked, _ := r.checkedBy(ctx, p) // 0 if it does not answer
-		return isAhead(p) && (r.position() < checked || r.mustCopy())
-	})
+	return slices.ContainsFunc(r.survey(ctx, r.position()), func(p peer) bool { return isAhead(p) && p.usable() })
 }

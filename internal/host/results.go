@@ -40,7 +40,7 @@ func fetchResults(ctx context.Context, peer *rpc.Peer, after entry.Position, pag
 		}
 		end := page.Stored
 		after = page.Through
-		if !wait.Send(ctx, pages, page) { // from here on the page is the receiver's, who may cut it short
+		if !wait.Send(ctx, pages, page) {
 			return ctx.Err()
 		}
 		if after >= end {

@@ -134,24 +134,3 @@ func TestReplicasStoreNothingThatOnlyTheRunnersCopyOfAnEntrySays(t *testing.T) {
 		})
 	}
 }
-
-func TestARunnerThatComputesWronglyMisleadsNoReplica(t *testing.T) {
-	if clocktest.Run(t, TestARunnerThatComputesWronglyMisleadsNoReplica) {
-		return
-	}
-	r := hosttest.New(t, 2, longRetention)
-	censor := r.Censor(first)
-	expectRuns(r, first, 100)
-	expectMore(r, second, "accepted", 100)
-	censor.Spoil.Store(true)
-	expectCounted(r, first, "diverged")
-	r.Ready(first)
-	expectMore(r, second, "accepted", 100)
-	at := r.Last() // the runner itself may have given wrong values meanwhile, which is bug 177
-	if rebuilt := stockAt(t, r, first, at).Tally; stockAt(t, r, second, at).Tally != rebuilt || stockAt(t, r, third, at).Tally != rebuilt {
-		t.Error("the replicas differ")
-	}
-	if r.Metric(second, "weft_host_diverged_total")+r.Metric(third, "weft_host_diverged_total") > 0 {
-		t.Error("a replica has had the runner's wrong result")
-	}
-}

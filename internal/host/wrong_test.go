@@ -1,9 +1,9 @@
 package host_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,24 +11,124 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/hosttest"
-	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/lab/known"
+	"weft.dev/weft/internal/platform/peers"
 )
 
-// The host has stored a wrong result, under a right checksum. It starts while its replicas are away, and the load goes on.
-func TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack(t *testing.T) {
-	if clocktest.Run(t, TestAHostThatHasComputedWronglyIsPutRightOnceItsReplicasAreBack) {
+// Bug 177. The rig asks each host for witnesses and values all the time, and Check judges every answer.
+func TestAHostThatComputesWronglyStoresAndTellsNothingWrongAndIsStopped(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatComputesWronglyStoresAndTellsNothingWrongAndIsStopped) {
+		return
+	}
+	for name, c := range map[string]struct {
+		wrong          string
+		hasSettlements bool
+	}{
+		"the runner": {first, true}, "another replica": {second, true},
+		"the runner, without settlements": {first, false}, "another replica, without settlements": {second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, longRetention)
+			censor := r.Censor(c.wrong)
+			censor.Settlements.Store(!c.hasSettlements)
+			mend := r.Miscompute(c.wrong)
+			r.Until("it is in quarantine", func() bool { return len(quarantined(t, r)) > 0 })
+			r.Run(100)
+			if stopped := quarantined(t, r); len(stopped) != 1 || stopped[0].Node != c.wrong || !strings.Contains(stopped[0].Why, "outvoted") {
+				t.Fatalf("these are in quarantine: %+v", stopped)
+			}
+			mend()
+			r.Stop(c.wrong)
+			_, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.Clear, &protocol.ClearRequest{Node: c.wrong})
+			noError(t, err)
+			r.StartHost(c.wrong)
+			r.Check()
+			expectNoStoreGivenUp(t, r)
+		})
+	}
+}
+
+func quarantined(t *testing.T, r *hosttest.Rig) []protocol.Quarantine {
+	status, err := protocol.Health.Call(t.Context(), r.Operator.Member("sequencer-0").Peer, new(protocol.None))
+	noError(t, err)
+	return status.Quarantined
+}
+
+func expectNoStoreGivenUp(t *testing.T, r *hosttest.Rig) {
+	for _, name := range replicas {
+		if r.Metric(name, "weft_host_diverged_total") > 0 {
+			t.Errorf("%s had a wrong result in its store", name)
+		}
+	}
+}
+
+// Bug 177. Its replicas come back by its results and by its snapshot, while it still gets every run wrong.
+func TestALoneHostThatRepeatsItsFaultGoesOnAndGivesNoWrongValue(t *testing.T) {
+	if clocktest.Run(t, TestALoneHostThatRepeatsItsFaultGoesOnAndGivesNoWrongValue) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Stop(second)
+	r.Stop(third)
+	mend := r.Miscompute(first)
+	r.Run(1000)
+	r.Rest()
+	stockAt(t, r, first, r.Last())
+	if stopped, lost := quarantined(t, r), r.Metric(first, "weft_host_outvoted_total"); len(stopped) > 0 || lost < 100 {
+		t.Fatalf("it has been outvoted %v times, and these are in quarantine: %+v", lost, stopped)
+	}
+	time.Sleep(2 * time.Second) // in which it looks for a replica for the last time
+	mend()
+	r.SetFS(third, vfs.NewMem())
+	r.StartHost(second)
+	r.StartHost(third)
+	r.Check()
+	expectCounted(r, second, "adopted")
+	expectCounted(r, third, "snapshots_copied")
+	expectNoStoreGivenUp(t, r)
+}
+
+// Others agree with it, since they are given its copy. So only the settlement shows the fault.
+func TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain(t *testing.T) {
+	if clocktest.Run(t, TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Stop(first)
+	r.Run(200)
+	r.Rest()
+	time.Sleep(time.Second) // in which all is settled
+	r.Stop(second)
+	r.Stop(third)
+	var spoiled atomic.Bool
+	r.StartBehind(first, &hosttest.Censor{Alter: func(e *entry.Entry) {
+		if e.Position+50 > r.Last() && e.Previous == 0 && !spoiled.Swap(true) {
+			e.GasClaim = 1
+		}
+	}})
+	stockAt(t, r, first, r.Last())
+	expectCounted(r, first, "settlements_differing")
+	r.StartHost(second)
+	r.StartHost(third)
+	r.Check()
+	if expectNoStoreGivenUp(t, r); len(quarantined(t, r)) > 0 {
+		t.Errorf("these are in quarantine: %+v", quarantined(t, r))
+	}
+}
+
+// The host has a wrong value under a right checksum, as if its memory had gone bad after the match. It starts while its replicas are away.
+func TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack(t *testing.T) {
+	if clocktest.Run(t, TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack) {
 		return
 	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
-	plant(t, r, first)
+	plantAt(t, r, first, entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}) // which nobody asks for meanwhile
 	r.Stop(second)
 	r.Stop(third)
 	r.StartHost(first)
@@ -51,7 +151,7 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	r.Run(100)
 	r.Stop(third)
 	plant(t, r, first)
-	r.LaunchBehind(first, &hosttest.Censor{PrunedThrough: storedEnd(t, r, first)}) // so no second run shows its fault
+	r.StartHost(first)
 	for _, name := range replicas[:2] {
 		r.Until(name+" stops answering", func() bool { return strings.Contains(r.Env(name).NotReady(), "no majority") })
 	}
@@ -65,213 +165,4 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	if _, err := protocol.Outcomes.Call(t.Context(), r.Dial(third).Member(first).Peer, &protocol.OutcomesRequest{}); err == nil {
 		t.Error("a disputed host gives its results to another host")
 	}
-}
-
-// aloneAndWrong leaves the first host running with a wrong result. The second has the right one, and the third is behind.
-// The first does not get that entry again, and so is like a machine that repeats its fault.
-func aloneAndWrong(t *testing.T) *hosttest.Rig {
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	for _, name := range []string{third, first} {
-		stockAt(t, r, name, r.Last())
-		r.Stop(name)
-		r.Run(100)
-	}
-	plant(t, r, first)
-	r.Rest()
-	stockAt(t, r, second, r.Last())
-	r.Stop(second)
-	r.StartBehind(first, &hosttest.Censor{PrunedThrough: storedEnd(t, r, first)})
-	return r
-}
-
-func TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed(t *testing.T) {
-	if clocktest.Run(t, TestAReplicaThatCatchesUpCopiesNoResultThatOnlyOneHostHasComputed) {
-		return
-	}
-	r := aloneAndWrong(t)
-	r.StartHost(third)
-	r.Until("the third has a result of its own, or the wrong one", func() bool {
-		tally := func(name string) (own protocol.Tally) {
-			if stock, err := protocol.Stock.Call(t.Context(), r.Operator.Member(name).Peer, &protocol.StockRequest{At: r.Last()}); err == nil && stock.At == r.Last() {
-				own = stock.Tally
-			}
-			return own
-		}
-		if copied := tally(third); copied != (protocol.Tally{}) && copied == tally(first) {
-			t.Fatal("the replica has copied a result that nothing had confirmed, and votes for it")
-		}
-		return strings.Contains(r.Env(third).NotReady(), "no majority")
-	})
-	r.StartHost(second)
-	expectCounted(r, first, "diverged")
-	r.Ready(first)
-	r.Check()
-	if n := r.Metric(second, "weft_host_diverged_total") + r.Metric(third, "weft_host_diverged_total"); n > 0 {
-		t.Error("a right host gave up its state")
-	}
-}
-
-func TestASnapshotOfALoneWrongHostIsNoSecondVote(t *testing.T) {
-	if clocktest.Run(t, TestASnapshotOfALoneWrongHostIsNoSecondVote) {
-		return
-	}
-	r := aloneAndWrong(t)
-	wrong, voter := stockAt(t, r, first, r.Last()), r.Dial(second).Member(third).Peer
-	r.SetFS(third, vfs.NewMem())
-	r.StartHost(third)
-	r.Until("the third votes", func() bool {
-		vote, err := protocol.Stock.Call(t.Context(), voter, &protocol.StockRequest{At: wrong.At})
-		if err == nil && vote.Tally == wrong.Tally {
-			t.Fatal("the replica has copied a result that nothing had confirmed, and votes for it")
-		}
-		return err == nil && vote.At == wrong.At
-	})
-	r.Until("the third finds a tie", func() bool { return strings.Contains(r.Env(third).NotReady(), "no majority") })
-	r.StartHost(second)
-	expectCounted(r, first, "diverged")
-	r.Ready(first)
-	r.Check()
-	if r.Metric(second, "weft_host_diverged_total") > 0 || r.Metric(third, "weft_host_diverged_total") > 1 { // the third drops its copy
-		t.Error("a host gave up a right state")
-	}
-}
-
-func TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied(t *testing.T) {
-	if clocktest.Run(t, TestReplicasWithEmptyDisksOutvoteTheWrongHostThatTheyCopied) {
-		return
-	}
-	r := aloneAndWrong(t)
-	for _, name := range replicas[1:] {
-		r.SetFS(name, vfs.NewMem())
-		r.StartHost(name)
-	}
-	expectCounted(r, first, "diverged")
-	r.Check()
-}
-
-func TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers(t *testing.T) {
-	if clocktest.Run(t, TestALoneHostRunsAnEntryAgainIfItsSettlementDiffers) {
-		return
-	}
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	censor := r.Censor(third)
-	r.CutOff(third, 0) // so no vote exposes it
-	r.CutOff(third, 1)
-	r.Until("it gives up what it has computed wrongly", func() bool {
-		censor.Spoil.Store(true)
-		return r.Metric(third, "weft_host_diverged_total") > 0
-	})
-}
-
-func TestALoneHostGivesNoValueThatItHasComputedWrongly(t *testing.T) {
-	if clocktest.Run(t, TestALoneHostGivesNoValueThatItHasComputedWrongly) {
-		return
-	}
-	expectNoWrongValueAlone(t, func(r *hosttest.Rig, _ entry.Position) { r.StartHost(first) })
-}
-
-func expectNoWrongValueAlone(t *testing.T, start func(r *hosttest.Rig, planted entry.Position)) {
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	// No later entry touches this slot. One that did would bring the right earlier value along.
-	stray := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
-	plantAt(t, r, first, stray)
-	planted := storedEnd(t, r, first)
-	r.Rest()
-	r.Stop(second)
-	r.Stop(third)
-	start(r, planted)
-	r.Until("it answers", func() bool {
-		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{stray}})
-		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
-			t.Fatal("it gives the wrong value")
-		}
-		return err == nil
-	})
-}
-
-func TestAHostThatHasComputedWronglyGivesNoWitness(t *testing.T) {
-	if clocktest.Run(t, TestAHostThatHasComputedWronglyGivesNoWitness) {
-		return
-	}
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	unused := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
-	inStore(t, r, first, func(s *store.Store) {
-		p, _ := s.Position()
-		wrong := &entry.Outcome{Verdict: entry.Committed, Changes: []entry.Change{{Key: unused, After: common.Hash{0xba, 0xd}}}}
-		noError(t, s.Apply([]protocol.Result{{Record: protocol.Record{Position: p + 1}, Outcome: wrong}}, p+1))
-	})
-	r.Stop(second)
-	r.Stop(third)
-	r.StartHost(first)
-	request := &protocol.WitnessRequest{Wants: []protocol.Want{{Key: unused}}}
-	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(time.Millisecond) {
-		reply, err := protocol.Witness.Call(t.Context(), r.Operator.Member(first).Peer, request)
-		if err == nil && reply.Witnesses[0].Value != (common.Hash{}) {
-			t.Fatalf("it gives %v for a slot that nothing writes", reply.Witnesses[0].Value)
-		}
-	}
-}
-
-func TestALoneHostThatRepeatsItsFaultGivesNoWrongValue(t *testing.T) {
-	known.Bug(t, 177).MayFailWith("it gives the wrong value")
-	if clocktest.Run(t, TestALoneHostThatRepeatsItsFaultGivesNoWrongValue) {
-		return
-	}
-	expectNoWrongValueAlone(t, func(r *hosttest.Rig, planted entry.Position) {
-		r.StartBehind(first, &hosttest.Censor{PrunedThrough: planted})
-	})
-}
-
-func TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers(t *testing.T) {
-	if clocktest.Run(t, TestATieEndsWithoutTheThirdIfTheWrongHostsSecondRunDiffers) {
-		return
-	}
-	r := hosttest.New(t, 2, longRetention)
-	r.Run(100)
-	r.Stop(third)
-	plant(t, r, first)
-	r.Rest()
-	stockAt(t, r, second, r.Last())
-	r.StartHost(first)
-	expectCounted(r, first, "diverged")
-	r.Ready(first)
-	r.Ready(second)
-	r.StartHost(third)
-	r.Check()
-	if r.Metric(second, "weft_host_diverged_total") > 0 {
-		t.Error("the right host gave up its state")
-	}
-}
-
-// The second host's results are right, but it has only copied them, and their source is away.
-func TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains(t *testing.T) {
-	if clocktest.Run(t, TestOneVoteDoesNotCondemnTheStoreOfAHostThatAbstains) {
-		return
-	}
-	r := aloneAndWrong(t)
-	copyOfResults, voter := vfs.NewMem(), r.Dial(third).Member(second).Peer
-	inStore(t, r, second, func(s *store.Store) {
-		results, through, err := s.Results(0, 0, 1<<30)
-		noError(t, err)
-		copied, err := store.Open(copyOfResults, stateDir, store.Options{})
-		noError(t, err)
-		copied.NoteCopied(through)
-		noError(t, errors.Join(copied.Apply([]protocol.Result{{Outcome: r.File.GenesisOutcome(0)}}, 0), copied.Apply(results, through), copied.Close()))
-	})
-	r.SetFS(second, copyOfResults)
-	r.StartHost(second)
-	r.Until("the second has earned its vote", func() bool {
-		if r.Metric(second, "weft_host_diverged_total") > 0 {
-			t.Fatal("the right host gave up its state")
-		}
-		vote, err := protocol.Checked.Call(t.Context(), voter, new(protocol.StockRequest))
-		return err == nil && vote.Through >= r.Last() && strings.Contains(r.Env(second).NotReady(), "no majority")
-	})
-	r.StartHost(third)
-	expectCounted(r, first, "diverged")
-	r.Check()
 }

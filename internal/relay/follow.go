@@ -188,11 +188,9 @@ func (m *recent) describeEnd(reply *protocol.FollowReply, request *protocol.Foll
 // wanted returns a page of the settlements that a request names, and that are in memory. The host asks again for the rest. The lock is held.
 func (m *recent) wanted(request *protocol.FollowRequest) (notes []entry.PackedSettlement) {
 	size := 0
-	for _, positions := range [][]entry.Position{request.Unsettled, request.Uncompared} {
-		for _, p := range positions {
-			if note := m.settled.at(p); note != nil && size < limits.PageBytes {
-				notes, size = append(notes, note), size+len(note)
-			}
+	for _, p := range request.Unsettled {
+		if note := m.settled.at(p); note != nil && size < limits.PageBytes {
+			notes, size = append(notes, note), size+len(note)
 		}
 	}
 	return notes

@@ -55,9 +55,6 @@ func TestFollowersGetTheSettlementsThatTheyLack(t *testing.T) {
 	expect("an entry may yet come", holder, 0, nil)
 	expect("none has come", holder, settledWait, []byte{2})
 	expect("with the entries, unless foreign", protocol.FollowRequest{}, 0, []byte{1, 2})
-	comparer := protocol.FollowRequest{After: 4, Uncompared: []entry.Position{1}}
-	expect("one that is only to be compared wakes nobody", comparer, settledWait, nil)
-	expect("but it comes with the next reply", comparer, longPoll, []byte{1})
 
 	m.append(pack(&entry.Batch{Seq: 3, Last: 5, Entries: []*entry.Entry{at(5, 0, 4)}, Settled: []entry.Settlement{note(4, 0)}}))
 	expect("with another entry", holder, 0, []byte{2, 4})

@@ -3,10 +3,7 @@ package sequencer
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,18 +13,9 @@ import (
 	"weft.dev/weft/internal/sequencer/feed"
 )
 
-// objectionLife is how long an objection counts. Its host repeats it much more often.
-const objectionLife = 10 * time.Second
-
-// objections has the time at which each was last heard.
-type objections map[protocol.Objection]time.Time
-
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
 func (s *sequencer) serveQuarantines(turn chan struct{}) {
-	heard := objections{}
-	protocol.Object.Handle(s.env.Server, inTurn(turn, func(ctx context.Context, o *protocol.Objection) (*protocol.ObjectionReply, error) {
-		return s.object(ctx, heard, o)
-	}))
+	protocol.Object.Handle(s.env.Server, inTurn(turn, s.object))
 	protocol.Clear.Handle(s.env.Server, inTurn(turn, s.clear))
 
 	help := "The nodes that have settled an entry wrongly, and are stopped until an operator clears them."
@@ -53,29 +41,23 @@ func (s *sequencer) quarantined() []protocol.Quarantine {
 	})
 }
 
-func (s *sequencer) object(ctx context.Context, heard objections, o *protocol.Objection) (*protocol.ObjectionReply, error) {
-	reply := &protocol.ObjectionReply{}
+func (s *sequencer) object(ctx context.Context, o *protocol.Objection) (*protocol.None, error) {
 	err := s.changeQuarantine(ctx, func(now *view) *protocol.Quarantine {
 		quarantines := now.roster.Quarantines
 		_, listed := findNode(&now.roster, o.Suspect)
 		if !listed || quarantines.Holds(o.Suspect) || o.Position <= quarantines.Of(o.Suspect).Position {
-			reply.Decided = true
 			return nil
 		}
-		why := heard.judge(&now.roster, o, time.Now())
+		why := judge(&now.roster, o)
 		if why == "" {
-			if o.Agreed[0] != "" {
-				s.metrics.conflicts.Inc()
-				s.env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
-			}
+			s.metrics.conflicts.Inc()
+			s.env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
 			return nil
 		}
 		s.env.Log.Error("a node is put in quarantine", "suspect", o.Suspect, "why", why)
-		heard.forget(o.Suspect)
-		reply.Decided = true
 		return &protocol.Quarantine{Node: o.Suspect, Why: why}
 	})
-	return reply, err
+	return &protocol.None{}, err
 }
 
 func (s *sequencer) clear(ctx context.Context, request *protocol.ClearRequest) (*protocol.None, error) {
@@ -108,45 +90,20 @@ func (s *sequencer) changeQuarantine(ctx context.Context, decide func(*view) *pr
 	return s.commit(ctx, now, changeTo(now.roster), rpc.DescribeCaller(ctx), deed)
 }
 
-// judge notes an objection against a node on the roster. It returns why that node must be stopped, or nothing.
+// judge returns why the suspect must be stopped, or nothing if it is spared.
 //
-// Any one host may itself be the faulty node. So it takes two that object to the same settlement, unless a host has no replica to bear it out.
-// Even two do not prove that wrong inputs are the suspect's own fault, so those never stop the last gateway.
-// Nor is a group's last host ever stopped, since it is all that there is to compare with.
-//
-// A finisher's objection has two runs against the suspect's, and so needs no other. A sequencer is spared, since the log may need its vote.
-func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, now time.Time) (why string) {
-	maps.DeleteFunc(heard, func(_ protocol.Objection, at time.Time) bool { return now.Sub(at) > objectionLife })
-	heard[*o] = now
-
+// Wrong inputs may not be the suspect's own fault, so those never stop the last gateway. A group's last host is spared, since it
+// stores only what others have matched, and a sequencer, since the log may need its vote.
+func judge(roster *protocol.Roster, o *protocol.Objection) (why string) {
 	suspect, _ := findNode(roster, o.Suspect)
-	running := func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) }
-	needed := suspect.Role == cluster.Gateway || suspect.Role == cluster.Host // the network can't work without one
-	last := needed && !slices.ContainsFunc(peersOf(roster, suspect), running)
-	if last && suspect.Role == cluster.Host || suspect.Role == cluster.Sequencer {
+	isLast := !slices.ContainsFunc(peersOf(roster, suspect), func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) })
+	switch {
+	case suspect.Role == cluster.Sequencer, isLast && suspect.Role == cluster.Host, isLast && suspect.Role == cluster.Gateway && !o.WrongRun:
 		return ""
+	case o.IsSettled:
+		return fmt.Sprintf("what it gave for position %d differs from the result of %s and %s", o.Position, o.Agreed[0], o.Agreed[1])
 	}
-	if o.Agreed[0] != "" && (o.WrongRun || !last) {
-		return fmt.Sprintf("its run of position %d was outvoted by %s and %s, before any client had it", o.Position, o.Agreed[0], o.Agreed[1])
-	}
-	var hosts []string
-	for other := range heard {
-		sameSettlement := other.Suspect == o.Suspect && other.Position == o.Position
-		if sameSettlement && (other.WrongRun || !last) && !slices.Contains(hosts, other.Host) {
-			hosts = append(hosts, other.Host)
-		}
-	}
-	objector, _ := findNode(roster, o.Host)
-	unreplicated := slices.Contains(hosts, o.Host) && len(peersOf(roster, objector)) == 0
-	if len(hosts) < 2 && !unreplicated {
-		return ""
-	}
-	slices.Sort(hosts)
-	return fmt.Sprintf("what it gave for position %d differs from the result of %s", o.Position, strings.Join(hosts, " and "))
-}
-
-func (heard objections) forget(suspect string) {
-	maps.DeleteFunc(heard, func(o protocol.Objection, _ time.Time) bool { return o.Suspect == suspect })
+	return fmt.Sprintf("its run of position %d was outvoted by %s and %s, before any client had it", o.Position, o.Agreed[0], o.Agreed[1])
 }
 
 func findNode(roster *protocol.Roster, name string) (_ cluster.Node, found bool) {

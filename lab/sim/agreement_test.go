@@ -38,6 +38,34 @@ func TestAWrongRunInAnyRoleReachesNoClientAndNoSettlement(t *testing.T) {
 	}
 }
 
+// Bug 177. Every run checks each result that a host stores, and each witness that it gives, against plain go-ethereum.
+func TestAWrongRunOfAHostIsNeitherStoredNorTold(t *testing.T) {
+	t.Parallel()
+	for replica, name := range []string{"the runner", "another replica"} {
+		for seed, caught := uint64(1), 0; caught < 3; seed++ {
+			if seed == 400 {
+				t.Fatalf("only %d seeds have had %s outvoted", caught, name)
+			}
+			w := scripted(seed, storm)
+			if len(w.groups[0]) <= replica {
+				continue
+			}
+			w.script = func() {
+				w.clients.planTraffic()
+				w.miscomputeOn(w.groups[0][replica].node, 3)
+				if replica > 0 { // it runs little until it has to take over
+					w.schedule(busyTime/2, func() { w.crash("the runner", w.groups[0][0].node) })
+				}
+			}
+			report := w.run()
+			if report.Err != nil {
+				t.Fatalf("seed %d: %v", seed, report.Err)
+			}
+			caught += min(report.Marks["host is outvoted, and takes the others' outcome"], 1)
+		}
+	}
+}
+
 func (w *world) plantWrongRuns(n *node) {
 	if f, isForerunner := n.role.(*forerunner); isForerunner {
 		for at := 200 * ms; at < busyTime; at += 500 * ms {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
@@ -42,7 +40,6 @@ type host struct {
 	store        *store.Store
 	graph        *schedule.Graph // nil until the host follows the log
 	placement    *placement.Map  // right up to the watermark
-	comparer     *compare.Comparer
 	watchers     schedule.Watchers
 	advancing    []func()                 // requests that wait for the watermark or the store
 	cores        [hostCores]time.Duration // when each is free
@@ -53,12 +50,10 @@ type host struct {
 	expected     entry.Position // the highest that somebody has waited for
 	rouse        func()         // ends a rest; nil unless it is resting
 
-	rota           *runner.Rota
-	outbox         *runner.Outbox
-	runner, source *host          // the group's as this host sees it, and that of the last results
-	faulty         bool           // it is to compute an entry wrongly, or has
-	wrongAt        entry.Position // that entry
-	firstWrong     entry.Position // the earliest that it has ever computed wrongly
+	rota    *runner.Rota
+	outbox  *runner.Outbox
+	runner  *host // the group's, as this host sees it
+	referee *referee
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -81,10 +76,8 @@ func (h *host) boot() {
 		if h.w.chance(0.5) {
 			h.copyResults()
 		}
-		h.graph, h.comparer = schedule.New(h.group, h.stored()), compare.New(h.group)
-		h.outbox = runner.NewOutbox(h.stored(), h.store.Lineage())
-		h.comparer.Found = h.outbox.Judge
-		h.graph.SetLineage(h.store.Lineage())
+		h.graph, h.outbox, h.referee = schedule.New(h.group, h.stored()), runner.NewOutbox(h.stored()), newReferee(h)
+		h.graph.IsApart = h.referee.isApart
 		h.every(storeEvery, h.storeResults)
 		h.every(syncEvery, func() { must(h.store.Sync()) })
 		h.every(forgetEvery, h.forget)
@@ -93,9 +86,7 @@ func (h *host) boot() {
 }
 
 func (h *host) halt() {
-	if h.disk.losePower(); h.faulty {
-		h.disk, h.faulty, h.wrongAt = newDisk(), false, 0
-	}
+	h.disk.losePower()
 	h.store.Condemn(fmt.Errorf("%v has crashed", h)) // so that closing does not sync
 	_ = h.store.Close()                              // its files are no longer the disk's
 }
@@ -109,7 +100,7 @@ func (h *host) stored() entry.Position {
 func (h *host) copyResults() {
 	after := h.stored()
 	reply, s := ask(h.node, h.w.groups[h.group], func(peer *host) (*protocol.OutcomesReply, status) {
-		if peer.stored() <= after || peer.faulty {
+		if peer.stored() <= after {
 			return nil, silent
 		}
 		results, through, err := peer.store.Results(after, 0, 1<<20)
@@ -124,7 +115,17 @@ func (h *host) copyResults() {
 
 func (h *host) execute(t *schedule.Task) {
 	w := h.w
-	o := w.execute(t, h.library)
+	isWrong := false
+	o := runTask(func(use func(*execute.Executor)) {
+		w.withExecutor(func(x *execute.Executor) {
+			x.Miscompute = func(e *entry.Entry, r *evm.Result) {
+				isWrong = h.getsWrong(e.Position)
+				h.spoilRun(e, r)
+			}
+			use(x)
+			x.Miscompute = nil
+		})
+	}, t, h.library)
 	core := &h.cores[slices.Index(h.cores[:], slices.Min(h.cores[:]))]
 	*core = max(*core, w.now) + time.Duration(o.GasUsed)*min(w.gasTime, slowestHostGas)
 	h.spend(*core - w.now + w.between(0, ms/2)) // so that entries finish out of order
@@ -141,12 +142,10 @@ func (h *host) execute(t *schedule.Task) {
 	if t.Doomed {
 		w.mark("host voids an entry because of the sender's previous", h, o.Position)
 	}
-	if !h.spoil(t, o) {
+	if !isWrong {
 		w.history.ran(h, o)
 	}
-	if h.graph.Finish(t, o); t.Outcome == nil {
-		w.mark("host prefers its own run to a settlement", h, o.Position)
-	}
+	h.graph.Finish(t, o)
 	h.work()
 }
 
@@ -162,14 +161,14 @@ func (w *world) withExecutor(use func(*execute.Executor)) {
 	w.executors = append(w.executors, x)
 }
 
-func (w *world) execute(t *schedule.Task, library execute.Library) (o *entry.Outcome) {
+func runTask(with func(func(*execute.Executor)), t *schedule.Task, library execute.Library) (o *entry.Outcome) {
 	var msg *evm.Message
 	if !t.Entry.IsStep() {
 		tx, err := evm.Decode(t.Entry.Raw, t.Entry.Sender)
 		must(err)
 		msg = &tx.Message
 	}
-	w.withExecutor(func(x *execute.Executor) { o = x.Run(&t.Work, msg, library) })
+	with(func(x *execute.Executor) { o = x.Run(&t.Work, msg, library) })
 	return o
 }
 
@@ -190,39 +189,19 @@ func (h *host) storeResults() {
 	for i, t := range tasks {
 		if t.IsAccepted() {
 			results[i] = *t.Result
-			h.checkAccepted(t)
-			h.comparer.Accepted(t.Position)
-			h.outbox.Pass(t.Outcome)
+			h.w.report.Marks["host stores its runner's result"]++ // too often for the trace
+			if t.Entry != nil {
+				h.w.mark("host stores its runner's result for an entry that it holds", h, t.Position)
+			}
 			continue
 		}
+		h.w.history.ran(h, t.Outcome)
 		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
 		results[i].Encoded = stored.AppendResult(nil, &results[i])
-		h.outbox.Add(h.w.now, t.Outcome, runner.Share(new([]byte), &results[i], t.Outcome), h.compareResult(t))
+		h.outbox.Add(h.w.now, t.Position, runner.Share(new([]byte), &results[i], t.Outcome))
 	}
 	h.outbox.Advance(through)
-	h.compareSettlements()
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
 	h.announce()
-	if h.graph.Diverged() != 0 {
-		h.leaveRunner()
-	}
-}
-
-// compareSettlements takes settlements straight from the ledger. Only those of a wrong finisher may differ.
-func (h *host) compareSettlements() {
-	for _, p := range h.comparer.Awaited(0, math.MaxInt) {
-		if n, ok := h.w.log.notes[p]; ok {
-			h.comparer.Settled(h.w.noteFor(&n.Settlement))
-		}
-	}
-	_, differences := h.comparer.Compare()
-	for _, d := range differences {
-		if !h.w.wrongNotes[d.Position] {
-			failf("P2: %v finds a settlement that differs from its result: %+v", h, d)
-		}
-		if h.runner != h && d.Suspect != 0 {
-			h.w.mark("host that is not the runner objects to a settlement", h, d.Position)
-		}
-	}
 }

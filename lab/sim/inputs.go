@@ -53,19 +53,17 @@ func (h *host) takeEntries(told []schedule.Told, through entry.Position) {
 	h.paging = len(wanted) == maxUnsettled && !slices.Equal(wanted, h.graph.Unsettled(maxUnsettled))
 	last := max(cmp.Or(through, head.Position), after)
 	for _, e := range h.w.log.entries[after:last] {
-		if isSkipped := len(told) > 0 && told[0].Position == e.Position && told[0].IsConfirmed(); isSkipped || !e.Involves(h.group) {
+		if isSkipped := len(told) > 0 && told[0].Position == e.Position; isSkipped || !e.Involves(h.group) {
 			tellUpTo(e.Position)
 			continue
 		}
-		h.comparer.Expect(e)
 		t := h.graph.Hold(e, nil)
-		if tellUpTo(e.Position); !e.Exact() {
-			h.settle(h.w.log.settlement(e.Position, head))
-		}
+		tellUpTo(e.Position)
+		h.settle(h.w.log.settlement(e.Position, head))
 		h.watchers.Start(h.graph, t)
 	}
 	h.graph.Advance(last)
-	h.graph.ToldThrough(through)
+	h.graph.RunThrough(through)
 	h.work()
 	h.announce()
 }
@@ -123,10 +121,10 @@ func (h *host) settle(note *entry.Settlement) {
 	case t == nil:
 	case h.w.chance(h.w.weather.notes.late):
 		h.w.mark("settlement is late", h, note.Position)
-	case h.graph.Settle(note):
+	case h.graph.Settle(h.w.noteFor(note)):
 		h.w.mark("host has inputs from the log", h, note.Position)
 		h.work()
-	case len(note.Inputs) == 0 && t.Inputs == nil && t.Outcome == nil:
+	case len(note.Inputs) == 0 && t.Inputs == nil && t.Outcome == nil && !t.Entry.Exact():
 		h.w.mark("host has a settlement without inputs", h, note.Position)
 	}
 }
@@ -156,6 +154,9 @@ func (h *host) work() (urged []*schedule.Task) {
 	for _, need := range h.graph.Needs() {
 		h.spawn(func() { h.meet(need) })
 	}
+	for _, t := range h.graph.Unmatched() {
+		h.referee.refer(t)
+	}
 	for _, t := range ready {
 		h.spawn(func() { h.execute(t) })
 	}
@@ -169,7 +170,8 @@ func (h *host) askOutcome(g entry.Group, p entry.Position) (*entry.Outcome, bool
 func (h *host) askLead(t *schedule.Task) {
 	e := t.Entry
 	if o, ok := h.askOutcome(e.Groups[0], e.Position); ok {
-		if note := protocol.InputsPart.Of(o).Settlement(e.Sender, e.Nonce); h.graph.Settle(&note) {
+		part := protocol.InputsPart.Of(o)
+		if part.Answerer = o.Answerer; h.graph.SettleByLead(part) {
 			h.w.mark("host has inputs from the lead", h, e.Position)
 		}
 	}

@@ -37,11 +37,11 @@ func (w *world) replayOnGroups(groups int) {
 					graph.Learn(graphs[need.Group].Task(need.Position).Outcome.Keep(need.Group))
 				}
 				task := graph.Ready(nil)[0]
-				got, want := w.execute(task, library), w.history.outcomes[e.Position]
+				got, want := runTask(w.withExecutor, task, library), w.history.outcomes[e.Position]
 				if !sameReceipt(got, want) || !slices.EqualFunc(got.Changes, want.Changes, sameChange) {
 					failf("position %d has verdict %d on %d groups and %d on %d, or other effects", e.Position, got.Verdict, groups, want.Verdict, w.file.Groups)
 				}
-				graph.Finish(task, got)
+				graph.Agree(task, got)
 			}
 		}
 	}

@@ -12,9 +12,7 @@ import (
 
 // This file has a host's answers to other nodes.
 
-func (h *host) current() bool { return h.hearsLog() && !h.faulty }
-
-func (h *host) hearsLog() bool { return h.w.now < h.currentUntil }
+func (h *host) current() bool { return h.w.now < h.currentUntil }
 
 // progress goes by the entries that have been run, since a simulated host has no queue of them.
 func (h *host) progress() entry.Position {

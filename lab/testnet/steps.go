@@ -106,26 +106,14 @@ func (n *Net) Health(name string) *protocol.HealthReply {
 	return said
 }
 
-// AwaitChecked waits until each host of a group has stored some result, and a second computation has confirmed what they have stored by then.
-// Until then a replica that lacks those results does not copy them, but runs their entries itself.
-func (n *Net) AwaitChecked(g entry.Group) {
+// AwaitStored waits until each host of a group has stored some result.
+func (n *Net) AwaitStored(g entry.Group) {
 	n.T.Helper()
-	hosts := n.DialAs(n.Hosts(g)[0]).Hosts(g)
-	stock := func(host *peers.Member) *protocol.StockReply {
-		said, err := protocol.Stock.Call(n.T.Context(), host.Peer, &protocol.StockRequest{})
-		n.Must(err)
-		return said
-	}
-	var end entry.Position
-	for _, host := range hosts {
-		n.Until(host.Name+" has stored a result", func() bool { return stock(host).Results > 0 })
-		end = max(end, stock(host).Stored)
-	}
-	for _, host := range hosts {
-		n.Until(host.Name+" has checked its results", func() bool {
-			checked, err := protocol.Checked.Call(n.T.Context(), host.Peer, &protocol.StockRequest{})
+	for _, host := range n.Operator.Hosts(g) {
+		n.Until(host.Name+" has stored a result", func() bool {
+			stock, err := protocol.Stock.Call(n.T.Context(), host.Peer, &protocol.StockRequest{})
 			n.Must(err)
-			return checked.Through >= end
+			return stock.Results > 0
 		})
 	}
 }

@@ -4,25 +4,36 @@ import (
 	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-func (w *World) Roster() *agreement.Roster {
-	members := w.network.Members() // a new slice whenever the list changes, and empty once the network is closed
-	if w.roster != nil && (len(members) == 0 || len(w.listed) > 0 && &members[0] == &w.listed[0]) {
-		return w.roster
+// rosters makes one whenever the list of nodes has changed.
+type rosters struct {
+	env    *node.Env
+	roster *agreement.Roster
+	listed []*peers.Member // when that was made
+}
+
+func (r *rosters) present() *agreement.Roster {
+	members := r.env.Network.Members() // a new slice whenever the list changes, and empty once the network is closed
+	if r.roster != nil && (len(members) == 0 || len(r.listed) > 0 && &members[0] == &r.listed[0]) {
+		return r.roster
 	}
 	nodes := make([]cluster.Node, len(members))
 	for i, m := range members {
 		nodes[i] = m.Node
 	}
 	var forerunners []string
-	for _, m := range w.network.Forerunners() {
+	for _, m := range r.env.Network.Forerunners() {
 		forerunners = append(forerunners, m.Name)
 	}
-	w.roster, w.listed = agreement.NewRoster(w.env.Self.Name, nodes, forerunners), members
-	return w.roster
+	r.roster, r.listed = agreement.NewRoster(r.env.Self.Name, nodes, forerunners), members
+	return r.roster
 }
+
+func (w *World) Roster() *agreement.Roster { return w.rosters.present() }
 
 func (w *World) Runs(node string, request *protocol.RunsRequest, done func(*protocol.RunsReply, error)) {
 	callNode(w, node, protocol.Runs, request, done)
@@ -43,5 +54,5 @@ func callNode[Request, Answer any](w *World, node string, method *rpc.Method[Req
 
 func (w *World) Object(o *protocol.Objection) {
 	w.env.Log.Error("a node's run of an entry differs from the runs of two others", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed, "sameInputs", o.WrongRun)
-	AskLeader(w, protocol.Object, o, func(*protocol.ObjectionReply, error) {})
+	AskLeader(w, protocol.Object, o, func(*protocol.None, error) {})
 }

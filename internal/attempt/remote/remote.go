@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm/execute"
@@ -39,14 +38,12 @@ type World struct {
 	codes        cache.Codes
 	fetchingCode chan struct{}
 	executors    sync.Pool
-
-	roster *agreement.Roster
-	listed []*peers.Member // when that was made
+	rosters      rosters
 }
 
 // New returns a world with a loop of its own, which has yet to Run. It calls nothing back once the context has ended.
 func New(ctx context.Context, env *node.Env, codes cache.Codes) *World {
-	w := &World{Loop: loop.New(), ctx: ctx, env: env, network: env.Network, codes: codes, fetchingCode: make(chan struct{}, codeAtOnce)}
+	w := &World{Loop: loop.New(), ctx: ctx, env: env, network: env.Network, codes: codes, rosters: rosters{env: env}, fetchingCode: make(chan struct{}, codeAtOnce)}
 	w.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
 	return w
 }

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -58,11 +59,19 @@ const LightGas = 2 * fair.GasBudget
 func IsHeavy(request *protocol.RerunRequest) bool {
 	var gas uint64
 	for _, wanted := range request.Wanted {
-		if e := wanted.Entry; e.GasClaim != 0 {
-			gas += e.GasClaim
-		} else if tx, err := evm.Skim(e.Raw); err == nil {
-			gas += tx.Gas
-		}
+		gas += MostGas(wanted.Entry)
 	}
 	return gas > LightGas
+}
+
+// MostGas returns what a run of an entry may take.
+func MostGas(e *entry.Entry) uint64 {
+	if e.GasClaim != 0 {
+		return e.GasClaim
+	}
+	tx, err := evm.Skim(e.Raw)
+	if err != nil {
+		return 0
+	}
+	return tx.Gas
 }

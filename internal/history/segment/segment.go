@@ -65,21 +65,24 @@ type Record struct {
 	// No rule bounds the reasons of a block's reverts, so with them nothing would bound a segment. See keepsReason.
 	ReasonBytes uint32
 	ReasonSum   uint64
+	// Digest is the outcome's, if the entry's settlement was agreed and had it too, and otherwise 0.
+	// So one later run that gives the same digest has the right writes, which a record does not keep.
+	Digest uint64
 }
 
 // recordFields are those of a Record, with their generated encoding.
 type recordFields Record
 
-var recordTuple = packing.GrownTuple{Released: 7, Added: 2, Empty: "\x00\x00"}
+var recordTuple = packing.GrownTuple{Released: 7, Added: 3, Empty: "\x00\x00\x00"}
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *Record) MarshalMsg(b []byte) ([]byte, error) {
-	return recordTuple.Append(b, (*recordFields)(r), r.ReasonBytes != 0)
+	return recordTuple.Append(b, (*recordFields)(r), r.ReasonBytes != 0 || r.Digest != 0)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *Record) UnmarshalMsg(b []byte) ([]byte, error) {
-	r.ReasonBytes, r.ReasonSum = 0, 0
+	r.ReasonBytes, r.ReasonSum, r.Digest = 0, 0, 0
 	return recordTuple.Read(b, (*recordFields)(r))
 }
 

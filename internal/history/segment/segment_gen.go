@@ -456,8 +456,8 @@ func (z *page) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recordFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Entry == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -489,6 +489,7 @@ func (z *recordFields) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.ReasonBytes)
 	o = msgp.AppendUint64(o, z.ReasonSum)
+	o = msgp.AppendUint64(o, z.Digest)
 	return
 }
 
@@ -614,6 +615,14 @@ func (z *recordFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,6 +647,6 @@ func (z *recordFields) Msgsize() (s int) {
 	for za0003 := range z.Logs {
 		s += z.Logs[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize() + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.BytesPrefixSize + len(z.Output) + z.Growth.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -61,8 +61,9 @@ func payments(n int, chainID uint64) (replies []*protocol.FollowReply) {
 		if p%500 == 1 {
 			replies = append(replies, new(protocol.FollowReply))
 		}
-		r := replies[len(replies)-1]
-		r.Entries, r.Settled, r.Watermark, r.Last = append(r.Entries, e), append(r.Settled, o.Settlement(e.Sender, 0)), p, p
+		r, note := replies[len(replies)-1], o.Settlement(e.Sender, 0)
+		note.Second = 1
+		r.Entries, r.Settled, r.Watermark, r.Last = append(r.Entries, e), append(r.Settled, note), p, p
 	}
 	return replies
 }
@@ -76,10 +77,10 @@ func BenchmarkBusyGroup(b *testing.B) {
 	measureEngine(b, c, "runner", func(e *Engine) {
 		through := entry.Position(0)
 		takePage := func() {
-			e.settlements.mu.Lock()
-			defer e.settlements.mu.Unlock()
+			e.outbox.mu.Lock()
+			defer e.outbox.mu.Unlock()
 			page := new(protocol.ConfirmedReply)
-			if page.Stretches, page.Through = e.settlements.outbox.Page(0, through); page.Through > through {
+			if page.Stretches, page.Through = e.outbox.Page(through); page.Through > through {
 				pages, through = append(pages, page), page.Through
 			}
 		}

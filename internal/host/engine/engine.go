@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/host/store"
@@ -44,26 +44,29 @@ const (
 // An Engine drives a schedule.Graph with sockets, cores and a store.
 type Engine struct {
 	*Series
-	ctx         context.Context
-	loops       *errgroup.Group
-	store       *store.Store
-	loading     singleflight.Group // of code
-	executors   sync.Pool
-	follower    follower
-	sharing     sharing
-	fetcher     fetcher
-	settlements settlements
-	readiness   readiness
-	executed    atomic.Uint64 // the end of the graph's executed prefix, for reports
-	isCrowded   atomic.Bool   // so many light tasks are ready or running that batches fill several cores
-	pages       pageBudget
-	searching   sync.Mutex // for events
-	longRuns    longRuns
-	stalls      stalls
-	unstored    chan struct{}
-	storeNow    chan struct{}
-	storing     []protocol.Result      // storePrefix's scratch space
-	shared      atomic.Pointer[Sample] // a recent one, for the audit
+	ctx        context.Context
+	loops      *errgroup.Group
+	store      *store.Store
+	loading    singleflight.Group // of code
+	executors  sync.Pool
+	follower   follower
+	sharing    sharing
+	fetcher    fetcher
+	outbox     outbox
+	referee    *remote.Referee
+	began      entry.Position // the store's end then
+	readBefore entry.Position // see Series.doubtedThrough
+	readiness  readiness
+	executed   atomic.Uint64 // the end of the graph's executed prefix, for reports
+	isCrowded  atomic.Bool   // so many light tasks are ready or running that batches fill several cores
+	pages      pageBudget
+	searching  sync.Mutex // for events
+	longRuns   longRuns
+	stalls     stalls
+	failed     chan error
+	unstored   chan struct{}
+	storeNow   chan struct{}
+	storing    []protocol.Result // storePrefix's scratch space
 
 	readingAhead chan struct{} // has an element for each piece of code that is being loaded ahead
 	// These have an element while a light run reads ahead, and a heavy one that is not yet among the long runs.
@@ -81,7 +84,8 @@ type Engine struct {
 // newEngine returns one that runs the entries after a stored position.
 func newEngine(ctx context.Context, h *Series, s *store.Store, stored entry.Position) *Engine {
 	e := &Engine{
-		Series: h, store: s,
+		Series: h, store: s, began: stored, readBefore: entry.Position(h.doubtedThrough.Load()),
+		outbox:    outbox{Outbox: runner.NewOutbox(stored)},
 		follower:  follower{hurry: make(chan struct{}, 1), overtaken: make(chan struct{}, 1), called: make(chan struct{}, 1), placed: stored == 0},
 		readiness: readiness{changed: make(chan struct{}, 1)},
 		longRuns:  make(longRuns, longRunsAtOnce),
@@ -90,18 +94,17 @@ func newEngine(ctx context.Context, h *Series, s *store.Store, stored entry.Posi
 		graph:    schedule.New(h.env.Self.Group, stored),
 		watchers: schedule.Watchers{},
 	}
+	e.failed = make(chan error, 1)
 	e.readingAhead = make(chan struct{}, readAheadAtOnce)
 	e.lightAhead, e.heavyAhead = make(chan struct{}, 1), make(chan struct{}, 1)
-	e.settlements.Comparer = compare.New(h.env.Self.Group)
-	e.settlements.Self = entry.NodeIDOf(h.env.Self.Name)
-	e.settlements.began = stored
-	e.settlements.outbox = runner.NewOutbox(stored, s.Lineage())
-	e.settlements.Found = e.settlements.outbox.Judge
-	e.graph.SetLineage(s.Lineage())
 	e.executed.Store(uint64(stored))
 	e.loops, e.ctx = errgroup.WithContext(ctx)
+	e.referee = remote.NewReferee(e.ctx, h.env)
+	e.graph.IsApart, e.referee.IsNeeded = e.referee.IsApart, e.isAlone
 	e.executors.New = func() any {
-		return &executor{Executor: execute.New(h.env.Cluster.ChainID), reader: codeReader{engine: e}}
+		x := &executor{Executor: execute.New(h.env.Cluster.ChainID), reader: codeReader{engine: e}}
+		x.Miscompute = h.Miscompute
+		return x
 	}
 	return e
 }
@@ -116,8 +119,24 @@ func (e *Engine) run() error {
 	e.loops.Go(e.forget)
 	e.loops.Go(e.showReadiness)
 	e.loops.Go(e.watchLag)
+	e.loops.Go(func() error {
+		select {
+		case err := <-e.failed:
+			return err
+		case <-e.ctx.Done():
+			return e.ctx.Err()
+		}
+	})
 	defer e.dismissWatchers(func(entry.Position, time.Time) bool { return true })
 	return e.loops.Wait()
+}
+
+// stop ends the engine with an error. It does not block.
+func (e *Engine) stop(err error) {
+	select {
+	case e.failed <- err:
+	default:
+	}
 }
 
 // change applies f to the graph, and starts whatever work that uncovers.
@@ -133,6 +152,7 @@ func (e *Engine) unlockAndStart() { e.start(e.unlockAndAsk()) }
 func (e *Engine) unlockAndAsk() []*schedule.Task {
 	ready, needs, urged := e.takeReady(nil), e.graph.Needs(), e.graph.Urged()
 	answers := e.watchers.Answered(e.graph)
+	e.refer(e.graph.Unmatched())
 	e.mu.Unlock()
 	for _, a := range answers {
 		a.Tell(a.Outcome)
@@ -224,7 +244,6 @@ func (e *Engine) storePrefix() (int, error) {
 	defer func() { e.busy.storing.Add(int64(time.Since(began))) }()
 	e.mu.Lock()
 	tasks, through := e.graph.Prefix()
-	diverged := e.graph.Diverged()
 	e.mu.Unlock()
 
 	results := appendResults(e.storing[:0], tasks)
@@ -232,15 +251,10 @@ func (e *Engine) storePrefix() (int, error) {
 		e.storing = results
 	}
 	defer clear(e.storing[:min(len(results), cap(e.storing))])
-	own, err := e.resultsToCompare(tasks)
-	if err != nil {
+	if err := e.store.ApplyChecked(results, through); err != nil {
 		return 0, err
 	}
-	if err := e.store.Apply(results, through); err != nil {
-		return 0, err
-	}
-	e.compareResults(tasks, own, through)
-	e.sample(tasks)
+	e.share(tasks, through)
 	// In steps, because readers and runs wait for the lock.
 	for left := len(tasks); left > 0; left -= 2 * largestChunk {
 		e.mu.Lock()
@@ -249,14 +263,12 @@ func (e *Engine) storePrefix() (int, error) {
 	}
 	e.mu.Lock()
 	e.graph.Shed()
+	e.metrics.add(&e.graph.Counts)
 	e.announce()
 	e.metrics.backlog.Set(float64(e.graph.Backlog()))
 	e.unlockAndStart()
 	e.metrics.stored.Set(float64(through))
 	e.checkSpeed()
-	if diverged != 0 {
-		return 0, e.differsFromRunner(diverged)
-	}
 	return len(results), nil
 }
 
@@ -273,7 +285,7 @@ func (e *Engine) forget() error {
 		if ticks++; ticks%laggingTicks == 0 {
 			due = e.checkPace(due)
 		}
-		if ticks%overdueTicks == 0 {
+		if ticks%overdueTicks == 0 || !e.IsCurrent() {
 			through := overdue
 			overdue = e.watermark()
 			e.loops.Go(func() error {
@@ -284,12 +296,13 @@ func (e *Engine) forget() error {
 		e.change(func() {
 			e.watchers.DropUnwanted(e.graph)
 			e.graph.Forget()
+			e.metrics.add(&e.graph.Counts)
 		})
 		if stored, _ := e.store.Position(); uint64(stored) < e.executed.Load() { // a batch's last run may wait long for its code
 			wait.Signal(e.unstored)
 		}
 		e.fetcher.forget()
-		e.settlements.forget()
+		e.outbox.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
 	return e.ctx.Err()
@@ -333,9 +346,6 @@ func (e *Engine) until(ctx context.Context, check func() (missing entry.Position
 	for {
 		e.mu.Lock()
 		missing := check()
-		if missing != 0 { // an entry that it has urged may have become final at once
-			missing = check()
-		}
 		if missing == 0 {
 			return nil
 		}
@@ -383,3 +393,6 @@ func (e *Engine) until(ctx context.Context, check func() (missing entry.Position
 func (e *Engine) lacks(p entry.Position) error {
 	return rpc.Errorf(rpc.NotReady, "%s is not ready for position %d", e.env.Self.Name, p)
 }
+
+// Began returns where the store ended when the engine began.
+func (e *Engine) Began() entry.Position { return e.began }

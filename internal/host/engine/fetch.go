@@ -205,22 +205,16 @@ func (e *Engine) pruned(p entry.Position, needs []schedule.Need, why error) {
 // settleBlocked looks up the settlements of the tasks that wait for a position. A relay spares no entry whose
 // output a settlement states, and a host that was paused may have a task from before its settlement.
 func (e *Engine) settleBlocked(p entry.Position) {
-	request := new(protocol.SettlementsRequest)
+	var positions []entry.Position
 	e.mu.Lock()
 	blocked := e.graph.Blocked(p)
 	e.mu.Unlock()
 	for _, t := range blocked[:min(len(blocked), maxUnsettled)] {
-		request.Positions = append(request.Positions, t.Entry.Position)
+		positions = append(positions, t.Position)
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, maxWait)
 	defer cancel()
-	if reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Settlements, request, maxWait/4); err == nil {
-		e.change(func() {
-			for i := range reply.Settled {
-				e.graph.Settle(&reply.Settled[i])
-			}
-		})
-	}
+	_ = e.lookUp(ctx, positions) // the caller has other ways
 }
 
 // refuse answers the callers who have asked for a position to be recomputed.

@@ -268,7 +268,7 @@ func TestAHostThatStandsStillSaysSo(t *testing.T) {
 	}
 
 	outcome := &entry.Outcome{Position: en.Position, Verdict: entry.Void}
-	new(executor).prepare(task, outcome, 0)
+	prepare(new([]byte), task, outcome, 0)
 	s.change(func() { s.graph.Finish(task, outcome) })
 	wait.Signal(s.unstored)
 	s.eventually("the host is ready again", func() bool { return s.env.NotReady() == "" })

@@ -86,7 +86,7 @@ type follower struct {
 	// promptedAt is when a replica that gives witnesses last asked for results.
 	promptedAt atomic.Int64
 
-	// receiving is held while a reply is added, so that the graph and the comparer get the same entries.
+	// receiving is held while a reply is added, so that no two replies mingle.
 	receiving sync.Mutex
 	ends      step.FIFO[logEnd] // those that the watermark has yet to reach
 	newerEnd  logEnd            // becomes olderEnd once it is keepingUp/2 old
@@ -311,7 +311,6 @@ func (e *Engine) followRequest() *protocol.FollowRequest {
 	}
 	e.mu.Unlock()
 	request.FromGenesis, request.WantKnown = request.Durable == 0, e.givesWitnesses() || !e.standingBy()
-	request.Uncompared = e.uncompared(request.Unsettled)
 	return request
 }
 
@@ -362,7 +361,6 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 		for i, en := range entries {
 			messages[i] = message(en)
 		}
-		e.expectSettlements(entries)
 		e.change(func() {
 			for i, en := range entries {
 				tellUpTo(en.Position - 1)
@@ -377,14 +375,13 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 	tellUpTo(entry.Forever)
 	settleUpTo(entry.Forever)
 	e.graph.Advance(reply.Watermark)
-	e.graph.ToldThrough(toldThrough)
+	e.graph.RunThrough(toldThrough)
 	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Watermark()
 	e.announce()
 	if e.graph.Backlog() > 8*fewEntries {
 		wait.Signal(e.storeNow)
 	}
 	e.unlockAndStart()
-	e.compareSettlements(reply.Settled)
 	watermark := e.watermark()
 	e.metrics.watermark.Set(float64(watermark))
 	e.follower.noteEnd(logEnd{reply.Last, sent.Sub(started)}, watermark)

@@ -25,11 +25,8 @@ const (
 func (e *Engine) askLead(t *schedule.Task) {
 	e.awaitGroup(t.Entry.Groups[0], &protocol.AwaitRequest{Position: t.Entry.Position, Part: protocol.InputsPart}, func(outcome *entry.Outcome) {
 		e.change(func() {
-			if outcome != nil {
-				note := outcome.Settlement(t.Entry.Sender, t.Entry.Nonce)
-				if e.graph.Settle(&note) {
-					e.metrics.fromLead.Inc()
-				}
+			if outcome != nil && e.graph.SettleByLead(outcome) {
+				e.metrics.fromLead.Inc()
 			}
 			if e.graph.Start(t) {
 				e.metrics.withoutLead.Inc()

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -20,7 +21,7 @@ type metrics struct {
 	stored         prometheus.Gauge
 	backlog        prometheus.Gauge
 
-	contradictions, settlementsCompared, settlementsDiffering, settlementsMissed prometheus.Counter
+	contradictions, settlementsCompared, settlementsDiffering, referred, outvoted prometheus.Counter
 }
 
 func newMetrics(f promauto.Factory) *metrics {
@@ -37,7 +38,7 @@ func newMetrics(f promauto.Factory) *metrics {
 			entry.Reverted:  executed.WithLabelValues("reverted"),
 			entry.Void:      executed.WithLabelValues("void"),
 		},
-		accepted:    counter("accepted_total", "The group's entries that were not run here, since its runner gave their confirmed results."),
+		accepted:    counter("accepted_total", "The group's entries that were not run here, since its runner gave their results."),
 		asked:       counter("asked_total", "Call results asked of other hosts."),
 		settled:     counter("settled_total", "Entries whose inputs came through the log."),
 		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),
@@ -52,8 +53,16 @@ func newMetrics(f promauto.Factory) *metrics {
 		backlog:   gauge("backlog", "Entries that have arrived and are not yet executed."),
 
 		contradictions:       counter("contradictions_total", "Inputs that differed from the stored value. Any is an alarm."),
-		settlementsCompared:  counter("settlements_compared_total", "Settlements compared with this host's own result."),
+		settlementsCompared:  counter("settlements_compared_total", "Runs that were compared with their settlements."),
 		settlementsDiffering: counter("settlements_differing_total", "Those that differed. Any is an alarm."),
-		settlementsMissed:    counter("settlements_missed_total", "Entries run here whose settlements this host gave up waiting for."),
+		referred:             counter("second_runs_total", "Runs that no settlement had matched, so that other nodes were asked to run the entry too."),
+		outvoted:             counter("outvoted_total", "Runs that lost against two others, and were not stored. Any is an alarm."),
 	}
+}
+
+// add takes what a graph has counted since the last call.
+func (m *metrics) add(c *schedule.Counts) {
+	m.settlementsCompared.Add(float64(c.Matched + c.Differing))
+	m.settlementsDiffering.Add(float64(c.Differing))
+	*c = schedule.Counts{}
 }

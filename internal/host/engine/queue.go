@@ -54,7 +54,7 @@ func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 	e.isCrowded.Store(unfinished >= 2*tasksAtOnce)
 	// A small batch is stored once, when its last run has ended.
 	isAmidBatch := unfinished > 0 && len(prefix) < 8*fewEntries
-	if executed != e.announced && !isAmidBatch || e.graph.Diverged() != 0 {
+	if executed != e.announced && !isAmidBatch {
 		e.announced = executed
 		wait.Signal(e.unstored)
 	}

@@ -91,11 +91,9 @@ func (e *Engine) runTask(x *executor, t *schedule.Task) *entry.Outcome {
 	if x.reader.end(); outcome == nil {
 		return nil
 	}
-	for _, code := range outcome.Code {
-		e.code.Add(crypto.Keccak256Hash(code), code)
-	}
+	e.addCode(outcome)
 	if t.Depth == 0 {
-		x.prepare(t, outcome, e.env.Self.Group)
+		prepare(&x.scratch, t, outcome, e.env.Self.Group)
 		e.queueOf(t).ranAt.Store(int64(loop.Now()))
 	} else {
 		e.metrics.recomputed.Inc()
@@ -104,10 +102,17 @@ func (e *Engine) runTask(x *executor, t *schedule.Task) *entry.Outcome {
 	return outcome
 }
 
+// addCode may take an outcome that is not agreed, since code is found by its hash.
+func (e *Engine) addCode(o *entry.Outcome) {
+	for _, code := range o.Code {
+		e.code.Add(crypto.Keccak256Hash(code), code)
+	}
+}
+
 // prepare does beside the run what the store's loop would do in series, and on cold caches.
-func (x *executor) prepare(t *schedule.Task, o *entry.Outcome, g entry.Group) {
-	t.Result, t.Sums = new(protocol.ResultOf(t.Entry, o, g)), o.Checksums()
-	x.scratch = stored.AppendResult(x.scratch[:0], t.Result)
-	t.Result.Encoded = slices.Clone(x.scratch)
-	t.Shared = runner.Share(&x.scratch, t.Result, o)
+func prepare(scratch *[]byte, t *schedule.Task, o *entry.Outcome, g entry.Group) {
+	t.Result = new(protocol.ResultOf(t.Entry, o, g))
+	*scratch = stored.AppendResult((*scratch)[:0], t.Result)
+	t.Result.Encoded = slices.Clone(*scratch)
+	t.Shared = runner.Share(scratch, t.Result, o)
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
@@ -25,34 +26,35 @@ import (
 //
 // Invariant: at most one engine runs, and nothing else appends to the store meanwhile.
 type Series struct {
-	env        *node.Env
-	metrics    *metrics
-	running    atomic.Pointer[Engine] // nil while there is nothing to answer from
-	sealed     atomic.Uint64          // the position up to which history has the log
-	objections objections
-	rota       rota
-	thrift     *thrift
-	late       chan struct{}
-	differing  chan entry.Position
-	code       *codecache.Cache
-	busy       struct{ receiving, storing atomic.Int64 } // for how long each serial loop has worked
+	// Miscompute, which only tests set, is execute.Executor's.
+	Miscompute func(*entry.Entry, *evm.Result)
+
+	env     *node.Env
+	metrics *metrics
+	running atomic.Pointer[Engine] // nil while there is nothing to answer from
+	sealed  atomic.Uint64          // the position up to which history has the log
+	rota    rota
+	thrift  *thrift
+	late    chan struct{}
+	code    *codecache.Cache
+	busy    struct{ receiving, storing atomic.Int64 } // for how long each serial loop has worked
+	// doubtedThrough is the watermark of the last engine that ended with ErrContradicted.
+	doubtedThrough atomic.Uint64
 }
 
 func newSeries(env *node.Env) *Series {
 	return &Series{
 		env: env, metrics: newMetrics(env.Metrics), rota: rota{Rota: runner.NewRota(env.Self.Name)},
 		thrift: newThrift(len(env.Cluster.WithRole(cluster.Host))), code: codecache.New(codeCacheBytes),
-		late: make(chan struct{}, 1), differing: make(chan entry.Position, 1),
+		late: make(chan struct{}, 1),
 	}
 }
 
-// NewSeries has the node serve the methods that need an engine, and report on its engines. The context is the host's.
-func NewSeries(ctx context.Context, env *node.Env) *Series {
+// NewSeries has the node serve the methods that need an engine, and report on its engines.
+func NewSeries(env *node.Env) *Series {
 	h := newSeries(env)
 	env.MeasureLoop("receiving", func() time.Duration { return time.Duration(h.busy.receiving.Load()) })
 	env.MeasureLoop("storing", func() time.Duration { return time.Duration(h.busy.storing.Load()) })
-	h.objections.ctx, h.objections.open = ctx, map[objectionKind]objection{}
-	env.OnHealth(h.objections.describe)
 	h.serve()
 	return h
 }
@@ -78,18 +80,8 @@ func (h *Series) Running() *Engine { return h.running.Load() }
 // Late is signalled when an engine that IsLate has got entries.
 func (h *Series) Late() <-chan struct{} { return h.late }
 
-// Differing gives positions whose settlements have the same inputs as the host's runs, and other results.
-func (h *Series) Differing() <-chan entry.Position { return h.differing }
-
 // TakeSealed returns the position up to which history has the log, or 0 unless a relay has said so since the last call.
 func (h *Series) TakeSealed() uint64 { return h.sealed.Swap(0) }
 
 // NoteStored is for results that reach the store while no engine runs.
 func (h *Series) NoteStored(through entry.Position) { h.metrics.stored.Set(float64(through)) }
-
-// WithdrawObjections is for a host that has been found wrong itself.
-func (h *Series) WithdrawObjections() {
-	h.objections.mu.Lock()
-	defer h.objections.mu.Unlock()
-	clear(h.objections.open)
-}

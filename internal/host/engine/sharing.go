@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// This file drives package runner: one replica runs the group's entries, and shares the confirmed results with the others.
+// This file drives package runner: one replica runs the group's entries, and shares the results with the others.
 
 // A poll says how long the runner may hold a request for results, and when the runner counts as failed.
 type poll struct{ wait, timeout time.Duration }
@@ -33,10 +32,7 @@ var (
 // A runner keeps up if it has begun all the entries that the log had about keepingUp ago.
 const keepingUp = 100 * time.Millisecond
 
-// ErrRunnerDiffers ends an engine. The next must begin after a vote.
-var ErrRunnerDiffers = errors.New("its results differ from those of the group's runner")
-
-// A rota outlasts the host's engines, so that a new engine avoids a runner that the last one differed from.
+// A rota outlasts the host's engines.
 type rota struct {
 	mu sync.Mutex
 	*runner.Rota
@@ -189,9 +185,43 @@ func (e *Engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 // followRules is called before the graph gets an entry or a result that was made under these rules.
 func (e *Engine) followRules(v compat.Version) {
 	e.env.FollowRules(v)
-	e.settlements.mu.Lock()
-	defer e.settlements.mu.Unlock()
-	e.settlements.rules = max(e.settlements.rules, v)
+	e.outbox.mu.Lock()
+	defer e.outbox.mu.Unlock()
+	e.outbox.rules = max(e.outbox.rules, v)
+}
+
+// An outbox has a lock of its own, which no run of an entry waits for.
+type outbox struct {
+	mu sync.Mutex
+	*runner.Outbox
+	rules compat.Version // no result is of later rules
+	grown chan struct{}  // closed when there may be more to give; nil if nobody waits
+}
+
+func (o *outbox) forget() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.Forget(time.Since(started))
+}
+
+// share takes the tasks that have just been stored.
+func (e *Engine) share(tasks []*schedule.Task, through entry.Position) {
+	o, now, accepted := &e.outbox, time.Since(started), 0
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, t := range tasks {
+		if t.IsAccepted() {
+			accepted++
+		} else {
+			e.metrics.executed[t.Outcome.Verdict].Inc()
+			o.Add(now, t.Position, t.Shared)
+		}
+	}
+	e.metrics.accepted.Add(float64(accepted))
+	if o.Advance(through); o.grown != nil {
+		close(o.grown)
+		o.grown = nil
+	}
 }
 
 // confirmed answers protocol.Confirmed.
@@ -204,12 +234,12 @@ func (e *Engine) confirmed(ctx context.Context, request *protocol.ConfirmedReque
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.WaitMs)*time.Millisecond, idlePoll.wait))
 	defer cancel()
-	for s, reply := &e.settlements, new(protocol.ConfirmedReply); ; {
+	for s, reply := &e.outbox, new(protocol.ConfirmedReply); ; {
 		if e.sharing.following.Load() || !e.IsCurrent() || !e.readiness.caughtUp.Load() || e.follower.last.Load() == 0 || e.ctx.Err() != nil {
 			return nil, rpc.Errorf(rpc.NotReady, "%s is not its group's runner", e.env.Self.Name)
 		}
 		s.mu.Lock()
-		reply.Stretches, reply.Through = s.outbox.Page(time.Since(started), request.After)
+		reply.Stretches, reply.Through = s.Page(request.After)
 		reply.Rules = s.rules
 		if s.grown == nil {
 			s.grown = make(chan struct{})
@@ -277,12 +307,4 @@ func (e *Engine) Due() entry.Position {
 		return entry.Position(e.sharing.offered.Load())
 	}
 	return entry.Position(e.follower.last.Load())
-}
-
-// differsFromRunner ends the engine. The next runs all entries itself, after a vote.
-func (e *Engine) differsFromRunner(before entry.Position) error {
-	name := e.sharing.source.Load().Name
-	e.env.Log.Error("this host's results differ from its runner's", "runner", name, "before", before)
-	e.rota.step(func(r *runner.Rota, now time.Duration) { r.Distrust(now, name) })
-	return ErrRunnerDiffers
 }

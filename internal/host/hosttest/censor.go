@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -18,13 +17,11 @@ import (
 
 // A Censor stands between one host and its relay. At first it passes everything on.
 type Censor struct {
-	Settlements atomic.Bool // withhold them all, but for the late look-ups that serve only to compare
+	Settlements atomic.Bool // withhold them all, but for the late look-ups
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
 	// The log seems to begin after this position.
 	PrunedThrough entry.Position
 	coldSince     atomic.Pointer[time.Time]
-	// Spoil has one new entry arrive with too little gas. So the host computes it wrongly.
-	Spoil atomic.Bool
 	// Alter, unless it is nil, may change each entry on its way.
 	Alter func(*entry.Entry)
 }
@@ -59,14 +56,9 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 			return nil, rpc.Errorf(rpc.Pruned, "not today")
 		}
 		if c.Settlements.Load() {
-			request.Unsettled, request.Uncompared = nil, nil
+			request.Unsettled = nil
 		}
 		reply, err := protocol.Follow.Call(ctx, relay.Peer, request)
-		for i := 0; err == nil && request.Need == 0 && i < len(reply.Entries); i++ {
-			if en := reply.Entries[i]; en.GasClaim != 0 && en.Previous == 0 && c.Spoil.Swap(false) {
-				en.GasClaim = 1
-			}
-		}
 		for i := 0; err == nil && c.Alter != nil && i < len(reply.Entries); i++ {
 			c.Alter(reply.Entries[i])
 		}
@@ -109,7 +101,7 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	r.Stop(name)
 	r.startAs(name, func(ctx context.Context, env *node.Env) error {
 		env.Network.SetNodes(nodes)
-		return host.Run(ctx, env)
+		return r.hostRole(name)(ctx, env)
 	})
 	return server
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/history"
@@ -51,10 +52,11 @@ type Rig struct {
 	Operator *peers.Network
 	Counters []entry.Key // by the group that has it at first
 
-	t     *testing.T
-	envs  map[string]*node.Env
-	rest  func()
-	apart map[entry.Group]bool // see KeepApart
+	t            *testing.T
+	envs         map[string]*node.Env
+	rest         func()
+	apart        map[entry.Group]bool // see KeepApart
+	miscomputing sync.Map             // of hosts' names
 
 	mu      sync.Mutex
 	last    entry.Position
@@ -263,7 +265,23 @@ func (r *Rig) Senders() []common.Address {
 }
 
 // StartHost starts a host on the disk that it has.
-func (r *Rig) StartHost(name string) { r.startAs(name, host.Run) }
+func (r *Rig) StartHost(name string) { r.startAs(name, r.hostRole(name)) }
+
+// Miscompute has a host's runs leave too much in a counter, from now until mend is called, and through restarts.
+func (r *Rig) Miscompute(name string) (mend func()) {
+	r.miscomputing.Store(name, true)
+	return func() { r.miscomputing.Delete(name) }
+}
+
+func (r *Rig) hostRole(name string) node.Role {
+	spoil := func(_ *entry.Entry, result *evm.Result) {
+		_, isWrong := r.miscomputing.Load(name)
+		if i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.After != a.Before && a.Key.Kind == entry.Storage }); isWrong && i >= 0 {
+			result.Accesses[i].After[0] = 0xba
+		}
+	}
+	return remote.WithReruns(func(ctx context.Context, env *node.Env) error { return host.RunMiscomputing(ctx, env, spoil) })
+}
 
 // startAs runs a role once its node knows the log's name, as the program does.
 func (r *Rig) startAs(name string, role func(context.Context, *node.Env) error) {

@@ -100,5 +100,5 @@ func (r *Rota) Lags(now time.Duration, name string) { r.of(name).laggingUntil = 
 // IsLagging reports whether this replica has lately lagged.
 func (r *Rota) IsLagging(now time.Duration) bool { return now < r.of(r.self).laggingUntil }
 
-// Distrust notes that a runner's results have differed from this replica's.
+// Distrust notes that a runner's results could not be read.
 func (r *Rota) Distrust(now time.Duration, name string) { r.of(name).distrustUntil = now + distrustFor }

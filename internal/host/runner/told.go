@@ -45,19 +45,16 @@ func Unpack(page []protocol.Stretch, after entry.Position, g entry.Group, placed
 		}
 		in := packing.Read(plain)
 		told = slices.Grow(told, countItems(in))
-		for lineage := protocol.Lineage(0); in.Left() > 0; {
-			var t schedule.Told
-			var encoded []byte
-			if t.Position, encoded = readItem(&in, &lineage); encoded != nil {
-				if err := stored.Result(encoded, &t.Result); err != nil {
-					return nil, err
-				}
-				if t.Result.Outcome == nil || t.Result.Record.Position != t.Position {
-					return nil, packing.ErrMalformed
-				}
-				t.Result.Encoded, t.Before, lineage = encoded, lineage, lineage.With(t.Result.Outcome)
+		for in.Left() > 0 {
+			t := schedule.Told{Position: entry.Position(in.Number())}
+			encoded := in.Bytes()
+			if err := stored.Result(encoded, &t.Result); err != nil {
+				return nil, err
 			}
-			if t.Position > after && (!t.IsConfirmed() || cut(&t, g, placed, &digested)) {
+			if t.Result.Outcome == nil || t.Result.Record.Position != t.Position {
+				return nil, packing.ErrMalformed
+			}
+			if t.Result.Encoded = encoded; t.Position > after && cut(&t, g, placed, &digested) {
 				told, after = append(told, t), t.Position
 			}
 		}
@@ -94,11 +91,9 @@ func hasTrueGroups(o *entry.Outcome, placed *placement.Map) bool {
 
 // Sums returns those of the results, for a relay to match.
 func Sums(told []schedule.Told) []protocol.ResultSum {
-	sums := make([]protocol.ResultSum, 0, len(told))
+	sums := make([]protocol.ResultSum, len(told))
 	for i := range told {
-		if told[i].IsConfirmed() {
-			sums = append(sums, protocol.ResultSum{Position: told[i].Position, Sum: told[i].Sum})
-		}
+		sums[i] = protocol.ResultSum{Position: told[i].Position, Sum: told[i].Sum}
 	}
 	return sums
 }
@@ -106,13 +101,9 @@ func Sums(told []schedule.Told) []protocol.ResultSum {
 // KeepMatched deletes the results whose Sums a relay has not matched.
 func KeepMatched(told []schedule.Told, matched []bool) []schedule.Told {
 	kept := told[:0]
-	for _, t := range told {
-		isKept := !t.IsConfirmed()
-		if t.IsConfirmed() && len(matched) > 0 {
-			isKept, matched = matched[0], matched[1:]
-		}
-		if isKept {
-			kept = append(kept, t)
+	for i := range min(len(told), len(matched)) {
+		if matched[i] {
+			kept = append(kept, told[i])
 		}
 	}
 	return kept
@@ -120,23 +111,7 @@ func KeepMatched(told []schedule.Told, matched []bool) []schedule.Told {
 
 func countItems(in packing.Reader) (n int) {
 	for ; in.Left() > 0; n++ {
-		readItem(&in, new(protocol.Lineage))
+		_, _ = in.Number(), in.Bytes()
 	}
 	return n
-}
-
-// readItem sets the lineage if the item has one.
-func readItem(in *packing.Reader, lineage *protocol.Lineage) (p entry.Position, result []byte) {
-	p = entry.Position(in.Number())
-	switch in.Byte() {
-	case doubtedItem:
-	case firstItem:
-		*lineage = protocol.Lineage(in.Fixed())
-		fallthrough
-	case nextItem:
-		result = in.Bytes()
-	default:
-		in.Fail()
-	}
-	return p, result
 }

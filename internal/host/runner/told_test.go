@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/host/compare"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
@@ -34,6 +33,7 @@ func TestAReplicaKeepsNoResultThatDiffersFromTheLog(t *testing.T) {
 	}
 	note, want := outcome().Settlement(e.Sender, e.Nonce), protocol.ResultOf(e, outcome(), 0)
 	batch := e.PackAlone()
+	note.Second = 1
 
 	for name, spoil := range map[string]func(*protocol.Result, *entry.Outcome){
 		"nothing":  func(*protocol.Result, *entry.Outcome) {},
@@ -54,12 +54,12 @@ func TestAReplicaKeepsNoResultThatDiffersFromTheLog(t *testing.T) {
 		"the first log":    func(r *protocol.Result, _ *entry.Outcome) { r.Record.FirstLog++ },
 		"the hash":         func(r *protocol.Result, _ *entry.Outcome) { r.Record.Hash[0]++ },
 	} {
-		whole, outbox := outcome(), NewOutbox(0, 0)
+		whole, outbox := outcome(), NewOutbox(0)
 		r := protocol.ResultOf(e, whole, 0)
 		spoil(&r, whole)
 		r.Encoded = stored.AppendResult(nil, &r)
-		outbox.Add(0, whole, Share(new([]byte), &r, whole), compare.Confirmed)
-		page, _ := outbox.Page(0, 0)
+		outbox.Add(0, e.Position, Share(new([]byte), &r, whole))
+		page, _ := outbox.Page(0)
 		told, err := Unpack(page, 0, 0, placed)
 		if err != nil {
 			t.Fatal(err)

@@ -18,7 +18,7 @@ const (
 // of outcome, so it is not enough to bound the entries that are taken in.
 type memory struct {
 	entries  int     // of the group's entries that are not stored
-	outcomes int     // of the tasks in large
+	outcomes int     // of the tasks in large, and of the runs that are not agreed yet
 	prefix   int     // of those among them that could be stored now
 	large    []*Task // the finished tasks that count, and that may still have their slots
 }
@@ -48,14 +48,6 @@ func (g *Graph) count(t *Task) {
 		delete(g.slots, t.Position)
 	default:
 		m.outcomes, m.large = m.outcomes+t.bytes, append(m.large, t)
-	}
-}
-
-// uncount undoes count for one of the group's unstored tasks.
-func (g *Graph) uncount(t *Task) {
-	m := &g.memory
-	if i := slices.Index(m.large, t); i >= 0 {
-		m.outcomes, m.large = m.outcomes-t.bytes, slices.Delete(m.large, i, i+1)
 	}
 }
 

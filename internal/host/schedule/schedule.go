@@ -4,8 +4,9 @@
 // input may come from anywhere because it is a pure function of the log.
 //
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
-// after each call takes Ready, Needs and Urged. It runs each ready task, on any core,
-// and calls Finish. It meets each need with Learn or, if nobody answers, with
+// after each call takes Ready, Needs, Urged and Unmatched. It runs each ready task, on any core,
+// and calls Finish. It has other nodes run each unmatched task, and calls Agree.
+// It meets each need with Learn or, if nobody answers, with
 // Recompute, and calls Abandon, and later Retry, if it can do neither. Now and then it stores Prefix and calls Stored, Shed and Forget.
 // It bounds its memory by leaving ready tasks until they are Runnable.
 //
@@ -13,7 +14,7 @@
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
 //
 // Only one replica of a group has to run an entry. The others Defer theirs, Tell the graph that replica's
-// results, and call ToldThrough to run the entries that are left.
+// results, and call RunThrough to run the entries that are left.
 package schedule
 
 import (
@@ -33,41 +34,30 @@ type Task struct {
 	Depth    int // 0 for the group's own entries; else how far recomputation has gone
 	Data     any // the caller's
 
-	Outcome *entry.Outcome // nil until it is final, and again if Prefix finds that an input was wrong
-	// Result is what the group stores of the outcome. The caller sets it, Shared and Sums, unless the task IsAccepted.
+	Outcome *entry.Outcome // nil until it is agreed: see agree.go
+	// Result is what the group stores of the outcome. The caller sets it and Shared, unless the task IsAccepted.
 	Result *protocol.Result
 	Shared []byte // what a runner tells its replicas
-	Sums   entry.Checksums
-	// Borrowed are the inputs of a finished task that are values of the group's own keys, and yet came from
-	// another node, because this host's run of their writer was not at hand. The caller checks them.
-	Borrowed []Input
+	// StopAsking, which the caller may set for a task that is Unmatched, is called if its settlement matches first.
+	StopAsking func()
 
 	slot    *slot
 	missing int
 	stage   stage
-	noted   bool // its settlement has come, and has decided Doomed
-	bytes   int  // what it takes beyond the ordinary, once it is finished
-	since   int  // the generation in which it came
+	bytes   int // what it takes beyond the ordinary, once it has been run
+	since   int // the generation in which it came
 
-	// patient says that the task runs on its settlement's inputs, and is final only once this host's runs of their writers bear those out.
-	patient    bool
 	wasWatched bool           // it is a recomputation that a caller has asked for, and may ask for again
-	hurried    bool           // somebody waits for it, so only the writers count that are finished already
-	run        *entry.Outcome // on the present Inputs, if it has been run on those
+	hurried    bool           // somebody waits for it
+	run        *entry.Outcome // this host's, from Finish until there is an Outcome
 
 	heldBytes int               // what it takes beyond the ordinary from the start
 	told      *Told             // the runner's result
-	note      *entry.Settlement // one that has come while the task was deferred
-	doubted   bool              // the runner's result differs from the settlement, which is therefore ignored
+	note      *entry.Settlement // its settlement, until there is an Outcome
+	noted     bool              // that has been looked at for inputs, and has decided Doomed
 }
 
 func (t *Task) needsNoInputs() bool { return t.Entry.Exact() || t.Entry.IsStep() }
-
-// An Input is the value of one of an entry's claims.
-type Input struct {
-	Claim int
-	Value common.Hash
-}
 
 // Waiters is how many inputs of other tasks wait for this one.
 func (t *Task) Waiters() int { return len(t.slot.waiters) }
@@ -102,15 +92,19 @@ const previousAttempt = -1
 //   - own has exactly the group's entries after the store's end and up to the watermark, in log order. The watermark never falls.
 //   - A task waits only for earlier positions, so the first unfinished task can always be finished.
 //   - A task's missing is the number of its waiters in all slots. It is ready only at 0, and its inputs then stay fixed until Finish.
-//   - own[:executed] all have outcomes, and ran on what their writers here have left. They never change again, and only they are stored.
-//   - A result of the runner is taken only if all earlier results equal the runner's, as the lineage shows.
+//   - own[:executed] all have outcomes, and only they are stored.
+//   - A task's Outcome rests on two runs on different machines, and never changes. Nothing else is read, told, stored or taken as an input.
 type Graph struct {
+	// IsApart reports whether a node is on another machine than this host. If it is nil, none is.
+	IsApart func(entry.NodeID) bool
+	Counts  Counts
+
 	group     entry.Group
 	watermark entry.Position
 
 	slots      map[entry.Position]*slot
 	own        []*Task  // not yet stored, in log order
-	unsettled  []*Task  // those of them that may lack inputs
+	unsettled  []*Task  // those of them that may lack their settlements
 	givenUp    []*Task  // those that urgeOld has last urged
 	executed   int      // how many of them, from the first, are known to be finished
 	indexed    int      // how many of them, from the first, are in writes
@@ -120,20 +114,15 @@ type Graph struct {
 	generation int
 	recomputed int // the last generation in which anything was
 
-	deferredAfter entry.Position   // entry.Forever unless another replica is the runner
-	lineage       protocol.Lineage // of the stored and the executed tasks
-	diverged      entry.Position
-	taken         [2][]taken // the runner's results of this generation and of the previous one, each in log order
-	// Tasks up to recheckThrough may have taken an input from an outcome that has been withdrawn since.
-	recheckThrough entry.Position
+	deferredAfter entry.Position // entry.Forever unless another replica is the runner
 
 	memory memory
 
-	ready    []*Task
-	urged    []*Task
-	finished []*Task
-	final    []*Task // those whose outcomes are about to be given to their waiters
-	needs    []Need
+	ready     []*Task
+	urged     []*Task
+	finished  []*Task
+	unmatched []*Task
+	needs     []Need
 }
 
 // New returns the graph of a host that has stored everything up to a position.
@@ -158,7 +147,7 @@ func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	if s.task != nil {
 		return
 	}
-	t := &Task{Work: entry.Work{Entry: e}, Position: e.Position, Data: data, Depth: 1, slot: s, stage: urged}
+	t := &Task{Work: entry.Work{Entry: e}, Position: e.Position, Data: data, Depth: 1, slot: s, stage: urged, hurried: true}
 	s.task = t
 	for _, w := range s.waiters {
 		t.Depth = max(t.Depth, w.task.Depth+1)
@@ -205,7 +194,6 @@ func (g *Graph) Start(t *Task) bool {
 	e := t.Entry
 	t.stage = started
 	t.Inputs = make([]common.Hash, len(e.Claims))
-	t.missing++ // or it could become ready half way, since a writer that is urged may be final at once
 	for i := range e.Claims {
 		c := &e.Claims[i]
 		switch {
@@ -220,7 +208,6 @@ func (g *Graph) Start(t *Task) bool {
 	if e.Previous != 0 && !t.noted {
 		g.await(waiter{t, previousAttempt}, Need{e.Previous, e.PreviousGroup, e.PreviousGroup})
 	}
-	t.missing--
 	g.release(t)
 	return true
 }
@@ -282,44 +269,11 @@ func (w waiter) take(o *entry.Outcome) bool {
 	if change == nil {
 		return false
 	}
-	if w.task.Inputs[w.claim] != change.After {
-		w.task.Inputs[w.claim], w.task.run = change.After, nil
-	}
+	w.task.Inputs[w.claim] = change.After
 	if key.Kind == entry.Code {
 		w.task.Code = append(w.task.Code, o.Code...)
 	}
 	return true
-}
-
-// Finish takes the outcome of a ready task. If the task's settlement proves to have had a wrong input, the task will be ready again.
-func (g *Graph) Finish(t *Task, o *entry.Outcome) {
-	if t.run = o; t.patient {
-		t.stage = settled
-		g.preferOwnRuns(t)
-		t.patient = false
-	}
-	g.release(t)
-}
-
-// finalize gives a task's outcome to its waiters, and so on. A chain may be too long for recursion.
-func (g *Graph) finalize(t *Task) {
-	t.stage = ready
-	if g.final = append(g.final, t); len(g.final) > 1 {
-		return
-	}
-	for i := 0; i < len(g.final); i++ {
-		t := g.final[i]
-		g.noteBorrowed(t)
-		t.Outcome, t.Code, t.told, t.note = t.run, nil, nil, nil
-		if t.Depth > 0 { // the group's own may have to run again
-			t.Inputs, t.Data = nil, nil
-		}
-		t.slot.used, g.finished = g.generation, append(g.finished, t)
-		g.offer(t.slot, t.Outcome)
-		g.count(t)
-	}
-	clear(g.final)
-	g.final = g.final[:0]
 }
 
 // Learn takes an outcome, or a part of one, that another host has told.

@@ -16,15 +16,16 @@ import (
 
 // TestTranscripts plays testdata on a host of group a; -rewrite regenerates the answers. The commands:
 //
-//	add|hold|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [lead=b]
-//	settle at=P [inputs=(CLAIM,…)] [void]     recompute takes these too, or just "settled", for an entry that is settled
+//	add|hold|recompute at=P [read=(CLAIM,…)] [write=(CLAIM,…)] [previous=b4] [lead=b] [tx]     only with tx does its run need a match
+//	settle at=P [inputs=(CLAIM,…)] [void] [digest=D] [agreed|by=near|by=far]     recompute takes these too, or just "settled", for an entry that is settled
 //	urge|start at=P
 //	urge-through at=P
 //	unsettled
-//	finish at=P [void]     adds 1 to each key written, unless void
+//	finish at=P [void] [digest=D]     adds 1 to each key written, unless void
+//	agree at=P values=(CLAIM,…)     what two runs have given
 //	learn at=P values=(CLAIM,…) [void]
 //	defer
-//	tell at=P [values=(CLAIM,…)]     the runner's result or, without values, that it differs from the settlement
+//	tell at=P [values=(CLAIM,…)]     the runner's result
 //	newest key=K
 //	store
 //	forget
@@ -33,6 +34,7 @@ import (
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		g := New(0, 0)
+		g.IsApart = func(id entry.NodeID) bool { return id == entry.NodeIDOf("far") }
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
 			play(t, g, d, &out)
@@ -41,6 +43,9 @@ func TestTranscripts(t *testing.T) {
 			}
 			for _, need := range g.Needs() {
 				fmt.Fprintf(&out, "needs %d from group %c\n", need.Position, 'a'+need.Group)
+			}
+			for _, task := range g.Unmatched() {
+				fmt.Fprintf(&out, "has others run %d\n", task.Position)
 			}
 			for _, task := range g.Ready(nil) {
 				fmt.Fprintln(&out, describe(task))
@@ -79,12 +84,28 @@ func describe(t *Task) string {
 	return s
 }
 
+func digest(d *datadriven.TestData) (n uint64) {
+	if arg, ok := d.Arg("digest"); ok {
+		n, _ = strconv.ParseUint(arg.Vals[0], 10, 64)
+	}
+	return n
+}
+
 // settlement has no inputs unless the command gives some.
 func settlement(d *datadriven.TestData, e *entry.Entry, verdict entry.Verdict) *entry.Settlement {
 	note, inputs := &entry.Settlement{Position: e.Position, Verdict: verdict}, make([]common.Hash, len(e.Claims))
 	for _, given := range claims(d, "inputs") {
 		inputs[slices.IndexFunc(e.Claims, func(c entry.Claim) bool { return c.Key == given.Key })] = given.Value
 		note.Inputs = e.PackInputs(inputs)
+	}
+	if by, ok := d.Arg("by"); ok {
+		note.Source = entry.NodeIDOf(by.Vals[0])
+	}
+	if note.Digest = digest(d); note.Digest != 0 {
+		note.Receipt = 1
+	}
+	if d.HasArg("agreed") {
+		note.Second = 1
 	}
 	return note
 }
@@ -100,7 +121,10 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 	lead := "a"
 	d.MaybeScanArgs(t, "lead", &lead)
 	e.Groups = []entry.Group{entry.Group(lead[0] - 'a')}
-	o := &entry.Outcome{Position: e.Position, Verdict: entry.Committed}
+	o := &entry.Outcome{Position: e.Position, Verdict: entry.Committed, Digest: digest(d)}
+	if d.HasArg("tx") {
+		e.Raw = []byte{1}
+	}
 	if d.HasArg("void") {
 		o.Verdict = entry.Void
 	}
@@ -127,15 +151,19 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 			note = settlement(d, e, o.Verdict)
 		}
 		g.Recompute(e, note, nil)
-	case "learn":
+	case "learn", "agree":
 		for _, c := range claims(d, "values") {
 			o.Changes = append(o.Changes, entry.Change{Key: c.Key, After: c.Value})
 		}
-		g.Learn(o)
+		if d.Cmd == "learn" {
+			g.Learn(o)
+		} else {
+			g.Agree(g.Task(e.Position), o)
+		}
 	case "defer":
 		g.Defer()
 	case "tell":
-		told := &Told{Position: e.Position, Before: g.lineage}
+		told := &Told{Position: e.Position}
 		for _, c := range claims(d, "values") {
 			o.Changes, told.Result.Outcome = append(o.Changes, entry.Change{Key: c.Key, After: c.Value}), o
 		}

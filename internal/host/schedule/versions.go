@@ -72,15 +72,14 @@ func (g *Graph) Creations() int { return g.creations }
 
 // Prefix returns the finished tasks that are not yet stored and have no
 // unfinished one before them, and the position that they reach.
-// It may make a task ready again, if that has run on a wrong input.
 // The list is the graph's own, and Stored clears it. So only the caller of Stored may read it without the graph's lock.
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	for ; g.executed < len(g.own); g.executed++ {
 		t := g.own[g.executed]
-		if t.Outcome == nil && !g.accept(t) || !t.IsAccepted() && !g.stands(t) {
+		if t.Outcome == nil && !g.accept(t) {
 			break
 		}
-		g.memory.prefix, g.lineage = g.memory.prefix+t.bytes, g.lineage.With(t.Outcome)
+		g.memory.prefix += t.bytes
 	}
 	through = g.watermark
 	if g.executed < len(g.own) {
@@ -121,7 +120,6 @@ func (g *Graph) Stored(n int) {
 // previous one. They can be asked for or recomputed again.
 func (g *Graph) Forget() {
 	g.generation, g.finished = g.generation+1, nil
-	g.taken = [2][]taken{nil, g.taken[0]}
 	g.urgeOld()
 	unstored := g.watermark + 1
 	if len(g.own) > 0 {

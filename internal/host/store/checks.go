@@ -6,13 +6,13 @@ import (
 )
 
 // Checks says who has computed a store's results. It is saved with them, and so travels with a copy.
-// An earlier release's store has none.
+// A store of version 1 or 2 has none.
 type Checks struct {
-	// Through is the position up to which two nodes have computed every result, and agreed.
+	// Through is the position up to which two nodes have computed every result, and agreed. It is behind the last
+	// result only if an earlier release has stored some, or a replica has given some, since the replicas last compared their tallies.
 	Through entry.Position
-	// Keeper is the host that last used the store. Of the later results, it has copied some up to Copied, and computed the rest.
+	// Keeper is the host that last used the store.
 	Keeper entry.NodeID
-	Copied entry.Position
 }
 
 // Checks returns what has been noted.
@@ -23,7 +23,7 @@ func (s *Store) NoteChecked(through entry.Position) {
 	s.changeChecks(func(c *Checks) { c.Through = max(c.Through, through) })
 }
 
-// ApplyChecked is Apply for results that history has computed, and compared with their settlements.
+// ApplyChecked is Apply for results that rest on two runs.
 func (s *Store) ApplyChecked(results []protocol.Result, through entry.Position) error {
 	wasChecked := s.Checks().Through >= s.head.Load().lastResult
 	err := s.Apply(results, through)
@@ -33,21 +33,8 @@ func (s *Store) ApplyChecked(results []protocol.Result, through entry.Position) 
 	return err
 }
 
-// NoteCopied comes before unchecked results of another host are applied.
-func (s *Store) NoteCopied(through entry.Position) {
-	s.changeChecks(func(c *Checks) { c.Copied = max(c.Copied, through) })
-}
-
-// NoteKeeper is for a host that has just opened the store. If that was another's, all its results count as copied.
-func (s *Store) NoteKeeper(host entry.NodeID) {
-	end, _ := s.Position()
-	s.changeChecks(func(c *Checks) {
-		if c.Keeper != 0 && c.Keeper != host || c.Copied > end {
-			c.Copied = end
-		}
-		c.Keeper = host
-	})
-}
+// NoteKeeper is for a host that has just opened the store.
+func (s *Store) NoteKeeper(host entry.NodeID) { s.changeChecks(func(c *Checks) { c.Keeper = host }) }
 
 // changeChecks takes no lock, since the writer may be waiting for the disk.
 func (s *Store) changeChecks(change func(*Checks)) {
@@ -60,8 +47,9 @@ func (s *Store) changeChecks(change func(*Checks)) {
 	}
 }
 
+// encode adds a third number, which only version 3 uses.
 func (c Checks) encode() []byte {
-	return appendPosition(appendPosition(appendPosition(nil, c.Through), entry.Position(c.Keeper)), c.Copied)
+	return appendPosition(appendPosition(appendPosition(nil, c.Through), entry.Position(c.Keeper)), 0)
 }
 
 func (s *Store) decodeChecks(b []byte) error {
@@ -69,7 +57,7 @@ func (s *Store) decodeChecks(b []byte) error {
 	if err != nil || len(numbers) != 3 {
 		return errMalformed
 	}
-	s.savedChecks = Checks{numbers[0], entry.NodeID(numbers[1]), numbers[2]}
+	s.savedChecks = Checks{numbers[0], entry.NodeID(numbers[1])}
 	s.checks.Store(new(s.savedChecks))
 	return nil
 }

@@ -175,9 +175,6 @@ func (s *Store) Count() uint64 { return s.head.Load().tally.Results }
 // LastResult returns the position of the last result, even if that is pruned. The genesis has 0.
 func (s *Store) LastResult() entry.Position { return s.head.Load().lastResult }
 
-// Lineage sums up all the results that were ever applied.
-func (s *Store) Lineage() protocol.Lineage { return s.head.Load().tally.Lineage() }
-
 // Oldest returns the first position that has not been pruned.
 func (s *Store) Oldest() entry.Position { return s.head.Load().oldest }
 

@@ -189,8 +189,8 @@ type Settlement struct {
 
 	// The rest is empty before compat.PackedLog.
 
-	// Digest is the outcome's, if Source ran the entry itself, and else 0. It covers all that a host stores of the outcome,
-	// so a host whose own run has the same digest may give its result to its replicas.
+	// Digest is the outcome's, or 0 if Source was not told it. It covers all that a host stores of the outcome,
+	// so a host whose own run has the same digest may store its result.
 	Digest uint64
 	// Groups are the participants of the entry, as the sequencer stamps them. Only relays need them.
 	Groups []Group

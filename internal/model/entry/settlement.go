@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,14 +21,34 @@ func NodeIDOf(name string) NodeID { return max(NodeID(xxhash.Sum64String(name)),
 // The settlement also commits to as much of the writes as the outcome has.
 func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
 	sums := o.Checksums()
-	note := Settlement{
+	return Settlement{
 		Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed,
-		Receipt: sums.receipt, Writes: sums.outputsAndCode, Inputs: o.Inputs, Outputs: o.Outputs, Answerer: o.Answerer,
+		Receipt: sums.receipt, Writes: sums.outputsAndCode, Inputs: o.Inputs, Outputs: o.Outputs, Answerer: o.Answerer, Digest: o.Digest,
 	}
-	if o.Answerer == 0 {
-		note.Digest = o.Digest
+}
+
+// IsAgreed reports whether the settlement rests on two runs, and says what they gave. None does before compat.PackedLog.
+func (s *Settlement) IsAgreed() bool { return s.Second != 0 && s.Digest != 0 }
+
+// Runner returns the node whose run the settlement tells of, or 0.
+func (s *Settlement) Runner() NodeID { return cmp.Or(s.Answerer, s.Source) }
+
+// Contradicts reports whether the settlement says anything that is false of a whole outcome.
+func (s *Settlement) Contradicts(o *Outcome) bool {
+	if s.Digest != 0 {
+		return s.Digest != o.Digest
 	}
-	return note
+	return !o.Checksums().Match(s)
+}
+
+// Covers reports whether the settlement is true of a whole outcome, and of none with another receipt, other writes or other code.
+func (s *Settlement) Covers(o *Outcome) bool {
+	if s.Digest != 0 {
+		return s.Digest == o.Digest
+	}
+	sums := o.Checksums()
+	coversWrites := s.Writes == sums.outputsAndCode && (len(o.Outputs) > 0 || len(o.Code) == 0)
+	return !s.IsBare() && sums.Match(s) && coversWrites
 }
 
 // Checksums are what it takes to compare an outcome with a settlement. Nothing in them depends on which

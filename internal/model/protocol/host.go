@@ -43,8 +43,6 @@ var (
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 	// Scrub has a host read its whole store anew. It answers at once, and the caller repeats it with the last reply until that is Whole.
 	Scrub = rpc.Define[ScrubState, ScrubState](185, "Scrub", operator)
-	// Checked says how far a second node has confirmed the stored results after a position.
-	Checked = rpc.Define[StockRequest, CheckedReply](79, "Checked", host)
 )
 
 // A Want asks for a version of a key that is no older than After.
@@ -298,11 +296,6 @@ type DigestReply struct {
 // A StockRequest asks for the tally at a position, or at the store's end if that is earlier.
 type StockRequest struct {
 	At entry.Position
-}
-
-// A CheckedReply names the end of a stretch of confirmed results.
-type CheckedReply struct {
-	Through entry.Position
 }
 
 // A StockReply says what a replica could give to another.

@@ -1815,62 +1815,6 @@ func (z *ChangeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CheckedReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Through"
-	o = append(o, 0x81, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CheckedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Through":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Through")
-					return
-				}
-				z.Through = entry.Position(zb0002)
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CheckedReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5975,8 +5919,8 @@ func (z *FollowFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -5987,18 +5931,14 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unsettled {
 		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncompared)))
-	for za0002 := range z.Uncompared {
-		o = msgp.AppendUint64(o, uint64(z.Uncompared[za0002]))
-	}
 	o = msgp.AppendBool(o, z.WantKnown)
 	o = msgp.AppendUint64(o, uint64(z.Through))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Told)))
-	for za0003 := range z.Told {
+	for za0002 := range z.Told {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Told[za0003].Position))
-		o = msgp.AppendUint64(o, z.Told[za0003].Sum)
+		o = msgp.AppendUint64(o, uint64(z.Told[za0002].Position))
+		o = msgp.AppendUint64(o, z.Told[za0002].Sum)
 	}
 	o, err = z.Vouched.MarshalMsg(o)
 	if err != nil {
@@ -6016,8 +5956,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -6088,76 +6028,54 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Unsettled[za0001] = entry.Position(zb0007)
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Uncompared")
-		return
-	}
-	if cap(z.Uncompared) >= int(zb0008) {
-		z.Uncompared = (z.Uncompared)[:zb0008]
-	} else {
-		z.Uncompared = make([]entry.Position, zb0008)
-	}
-	for za0002 := range z.Uncompared {
-		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Uncompared", za0002)
-				return
-			}
-			z.Uncompared[za0002] = entry.Position(zb0009)
-		}
-	}
 	z.WantKnown, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WantKnown")
 		return
 	}
 	{
-		var zb0010 uint64
-		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Through")
 			return
 		}
-		z.Through = entry.Position(zb0010)
+		z.Through = entry.Position(zb0008)
 	}
-	var zb0011 uint32
-	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Told")
 		return
 	}
-	if cap(z.Told) >= int(zb0011) {
-		z.Told = (z.Told)[:zb0011]
+	if cap(z.Told) >= int(zb0009) {
+		z.Told = (z.Told)[:zb0009]
 	} else {
-		z.Told = make([]ResultSum, zb0011)
+		z.Told = make([]ResultSum, zb0009)
 	}
-	for za0003 := range z.Told {
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0002 := range z.Told {
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Told", za0003)
+			err = msgp.WrapError(err, "Told", za0002)
 			return
 		}
-		if zb0012 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		{
-			var zb0013 uint64
-			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Told", za0003, "Position")
+				err = msgp.WrapError(err, "Told", za0002, "Position")
 				return
 			}
-			z.Told[za0003].Position = entry.Position(zb0013)
+			z.Told[za0002].Position = entry.Position(zb0011)
 		}
-		z.Told[za0003].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Told[za0002].Sum, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Told", za0003, "Sum")
+			err = msgp.WrapError(err, "Told", za0002, "Sum")
 			return
 		}
 	}
@@ -6172,7 +6090,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
 	return
 }
 
@@ -6795,8 +6713,8 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
@@ -6808,11 +6726,11 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.Forerunner == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -6947,16 +6865,6 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Largest[za0005].Bytes)
 		}
-		// string "Objections"
-		o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-		for za0007 := range z.Objections {
-			o, err = z.Objections[za0007].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Objections", za0007)
-				return
-			}
-		}
 		// string "Lane"
 		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
 		if z.Lane == nil {
@@ -6968,7 +6876,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Forerunner"
 			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 			if z.Forerunner == nil {
@@ -6981,7 +6889,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -6995,14 +6903,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waits"
 		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-		for za0008 := range z.Waits {
+		for za0007 := range z.Waits {
 			// map header, size 2
 			// string "UpToMs"
 			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-			o = msgp.AppendFloat64(o, z.Waits[za0008].UpToMs)
+			o = msgp.AppendFloat64(o, z.Waits[za0007].UpToMs)
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendUint64(o, z.Waits[za0008].Count)
+			o = msgp.AppendUint64(o, z.Waits[za0007].Count)
 		}
 		// string "InFlight"
 		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -7010,9 +6918,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "States"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-		for za0009, za0010 := range z.States {
-			o = msgp.AppendString(o, za0009)
-			o = msgp.AppendInt(o, za0010)
+		for za0008, za0009 := range z.States {
+			o = msgp.AppendString(o, za0008)
+			o = msgp.AppendInt(o, za0009)
 		}
 		// string "Backlog"
 		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -7020,21 +6928,21 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waiting"
 		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-		for za0011 := range z.Waiting {
+		for za0010 := range z.Waiting {
 			// map header, size 2
 			// string "Group"
 			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-			o = msgp.AppendUint16(o, uint16(z.Waiting[za0011].Group))
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0010].Group))
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendInt(o, z.Waiting[za0011].Count)
+			o = msgp.AppendInt(o, z.Waiting[za0010].Count)
 		}
 		// string "HeldUp"
 		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-		for za0012, za0013 := range z.HeldUp {
-			o = msgp.AppendString(o, za0012)
-			o = msgp.AppendInt(o, za0013)
+		for za0011, za0012 := range z.HeldUp {
+			o = msgp.AppendString(o, za0011)
+			o = msgp.AppendInt(o, za0012)
 		}
 	}
 	return
@@ -7328,25 +7236,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Objections":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objections")
-				return
-			}
-			if cap(z.Objections) >= int(zb0009) {
-				z.Objections = (z.Objections)[:zb0009]
-			} else {
-				z.Objections = make([]Objection, zb0009)
-			}
-			for za0007 := range z.Objections {
-				bts, err = z.Objections[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0007)
-					return
-				}
-			}
 		case "Lane":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -7400,48 +7289,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0010) {
-				z.Waits = (z.Waits)[:zb0010]
+			if cap(z.Waits) >= int(zb0009) {
+				z.Waits = (z.Waits)[:zb0009]
 			} else {
-				z.Waits = make([]Bucket, zb0010)
+				z.Waits = make([]Bucket, zb0009)
 			}
-			for za0008 := range z.Waits {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Waits {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0008)
+					err = msgp.WrapError(err, "Waits", za0007)
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0008)
+						err = msgp.WrapError(err, "Waits", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0008].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0007].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0007, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0008].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0007].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008, "Count")
+							err = msgp.WrapError(err, "Waits", za0007, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008)
+							err = msgp.WrapError(err, "Waits", za0007)
 							return
 						}
 					}
@@ -7454,32 +7343,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0012)
+				z.States = make(map[string]int, zb0011)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0012 > 0 {
-				var za0010 int
-				zb0012--
-				var za0009 string
-				za0009, bts, err = msgp.ReadStringBytes(bts)
+			for zb0011 > 0 {
+				var za0009 int
+				zb0011--
+				var za0008 string
+				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0010, bts, err = msgp.ReadIntBytes(bts)
+				za0009, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0009)
+					err = msgp.WrapError(err, "States", za0008)
 					return
 				}
-				z.States[za0009] = za0010
+				z.States[za0008] = za0009
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -7488,84 +7377,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0013) {
-				z.Waiting = (z.Waiting)[:zb0013]
+			if cap(z.Waiting) >= int(zb0012) {
+				z.Waiting = (z.Waiting)[:zb0012]
 			} else {
-				z.Waiting = make([]GroupCount, zb0013)
+				z.Waiting = make([]GroupCount, zb0012)
 			}
-			for za0011 := range z.Waiting {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0010 := range z.Waiting {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0011)
+					err = msgp.WrapError(err, "Waiting", za0010)
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0011)
+						err = msgp.WrapError(err, "Waiting", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0015 uint16
-							zb0015, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0014 uint16
+							zb0014, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0011, "Group")
+								err = msgp.WrapError(err, "Waiting", za0010, "Group")
 								return
 							}
-							z.Waiting[za0011].Group = entry.Group(zb0015)
+							z.Waiting[za0010].Group = entry.Group(zb0014)
 						}
 					case "Count":
-						z.Waiting[za0011].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0011, "Count")
+							err = msgp.WrapError(err, "Waiting", za0010, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0011)
+							err = msgp.WrapError(err, "Waiting", za0010)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0016)
+				z.HeldUp = make(map[string]int, zb0015)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0016 > 0 {
-				var za0013 int
-				zb0016--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
+			for zb0015 > 0 {
+				var za0012 int
+				zb0015--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0013, bts, err = msgp.ReadIntBytes(bts)
+				za0012, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0012)
+					err = msgp.WrapError(err, "HeldUp", za0011)
 					return
 				}
-				z.HeldUp[za0012] = za0013
+				z.HeldUp[za0011] = za0012
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -7609,11 +7498,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0007 := range z.Objections {
-		s += z.Objections[za0007].Msgsize()
-	}
-	s += 5
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 5
 	if z.Lane == nil {
 		s += msgp.NilSize
 	} else {
@@ -7627,16 +7512,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0009, za0010 := range z.States {
-			_ = za0010
-			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
+		for za0008, za0009 := range z.States {
+			_ = za0009
+			s += msgp.StringPrefixSize + len(za0008) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0012, za0013 := range z.HeldUp {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + msgp.IntSize
+		for za0011, za0012 := range z.HeldUp {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + msgp.IntSize
 		}
 	}
 	return
@@ -9017,34 +8902,6 @@ func (z *LedgerExport) Msgsize() (s int) {
 	for za0003 := range z.Moves {
 		s += z.Moves[za0003].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Lineage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Lineage(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Lineage) Msgsize() (s int) {
-	s = msgp.Uint64Size
 	return
 }
 
@@ -11100,9 +10957,9 @@ func (z Notary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Host"
-	o = append(o, 0x85, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = append(o, 0x86, 0xa4, 0x48, 0x6f, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Host)
 	// string "Suspect"
 	o = append(o, 0xa7, 0x53, 0x75, 0x73, 0x70, 0x65, 0x63, 0x74)
@@ -11119,6 +10976,9 @@ func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Agreed {
 		o = msgp.AppendString(o, z.Agreed[za0001])
 	}
+	// string "IsSettled"
+	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsSettled)
 	return
 }
 
@@ -11186,6 +11046,12 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsSettled":
+			z.IsSettled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSettled")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11204,58 +11070,7 @@ func (z *Objection) Msgsize() (s int) {
 	for za0001 := range z.Agreed {
 		s += msgp.StringPrefixSize + len(z.Agreed[za0001])
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ObjectionReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Decided"
-	o = append(o, 0x81, 0xa7, 0x44, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Decided)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ObjectionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Decided":
-			z.Decided, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Decided")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ObjectionReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize
+	s += 10 + msgp.BoolSize
 	return
 }
 

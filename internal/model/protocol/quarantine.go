@@ -8,9 +8,8 @@ import (
 )
 
 var (
-	// Object tells the leader of a settlement that differs from the caller's own result, or of a run that two others have outvoted.
-	// A host repeats it until it is decided, because the leader keeps objections only in its memory.
-	Object = rpc.Define[Objection, ObjectionReply](17, "Object", host, gateway, lane)
+	// Object tells the leader of a run that two others have outvoted.
+	Object = rpc.Define[Objection, None](17, "Object", host, gateway, lane, history)
 	// Clear ends a node's quarantine. The leader answers once that is in the log. A refusal is rpc.Invalid.
 	Clear = rpc.Define[ClearRequest, None](18, "Clear", operator)
 	// Settlements returns those of the positions' settlements that a relay has, without their Outputs.
@@ -19,19 +18,16 @@ var (
 
 // An Objection says that a node has run an entry wrongly.
 type Objection struct {
-	Host     string // that objects, or a finisher's node
+	Host     string // the node that objects
 	Suspect  string
 	Position entry.Position
-	// WrongRun means that the suspect had the same inputs as the host, and got another result.
-	// Otherwise it had, or may have had, other inputs, and those could have come from a faulty host.
+	// WrongRun means that the suspect had the same inputs as the others, and got another result.
+	// Otherwise it had, or may have had, other inputs, and those could have come from a faulty node.
 	WrongRun bool
-	// Agreed, in a finisher's objection, are two nodes on different machines whose runs agree. The suspect's result has then not left that finisher.
+	// Agreed are two nodes on different machines whose runs agree.
 	Agreed [2]string
-}
-
-// An ObjectionReply says whether there is any use in repeating the objection.
-type ObjectionReply struct {
-	Decided bool // the suspect is in quarantine, or has been cleared or removed since that position
+	// IsSettled means that the suspect's result is in a settlement, which rested on that one run. Otherwise no client has had it.
+	IsSettled bool
 }
 
 // A ClearRequest names a node.

@@ -58,8 +58,6 @@ type FollowRequest struct {
 	Placements int
 	// Unsettled are entries that the host has, and whose settlements it wants.
 	Unsettled []entry.Position
-	// Uncompared are others whose settlements it wants only to compare with its results. They never cause a reply.
-	Uncompared []entry.Position
 	// WantKnown asks for the reply's Known, for which the relay has to decode entries.
 	WantKnown bool
 
@@ -91,7 +89,7 @@ type FollowFields struct {
 	// Only Part is sent. A relay cuts it from its batches, and leaves Entries and Settled empty. A caller gets those two, and no Part.
 	Part    entry.CompressedPart
 	Entries []*entry.Entry     `msg:"-"`
-	Settled []entry.Settlement `msg:"-"` // of Unsettled, Uncompared and Entries, without their Outputs
+	Settled []entry.Settlement `msg:"-"` // of Unsettled and Entries, without their Outputs
 
 	Watermark  entry.Position    // never below After; below Last if the reply was full
 	Last       entry.Position    // the end of the relay's log

@@ -18,11 +18,11 @@ func SumOf(r *Record, payer uint16, digest uint64) uint64 {
 }
 
 // IsInLog reports whether the sum is that of an element of a batch's Entries, and of its settlement, which may be nil.
-// It never is if the settlement tells of no run by its source, or if the entry has moves, which no digest covers.
+// It never is unless the settlement IsAgreed. Nor is it if the entry has moves, which no digest covers.
 func (s ResultSum) IsInLog(b *entry.PackedBatch, i int, settlement entry.PackedSettlement) bool {
 	e := b.Entries[i]
 	note, err := settlement.UnpackNote()
-	if err != nil || note.Digest == 0 || note.Answerer != 0 || e.HasMoves() {
+	if err != nil || !note.IsAgreed() || e.HasMoves() {
 		return false
 	}
 	record := Record{Position: e.Position(), Block: b.Header.Block, BlockHash: b.Header.Ancestry.Hash(), Time: b.Header.Time, Hash: e.Hash()}

@@ -8,7 +8,7 @@ import (
 
 //msgp:tuple ConfirmedRequest ConfirmedReply Stretch
 
-// Confirmed returns a runner's recent results that a settlement has confirmed, so that the group's other replicas need not run
+// Confirmed returns a runner's recent results, so that the group's other replicas need not run
 // those entries. A host that is not the runner, or is catching up with the log, says rpc.NotReady at once.
 var Confirmed = rpc.Define[ConfirmedRequest, ConfirmedReply](68, "Confirmed", host, operator)
 
@@ -35,12 +35,3 @@ type ConfirmedReply struct {
 type Stretch struct {
 	Data []byte
 }
-
-// Lineage sums up the results that a tally counts. The same result may follow on two replicas only if their lineages are equal.
-func (t Tally) Lineage() Lineage { return Lineage(t.Results + t.Outcomes) }
-
-// A Lineage is a checksum of all of a group's results up to some position.
-type Lineage uint64
-
-// With returns the lineage after one more result.
-func (l Lineage) With(o *entry.Outcome) Lineage { return l + 1 + Lineage(o.Digest) }

@@ -62,7 +62,6 @@ type HealthReply struct {
 	// Hosts only.
 	StateBytes *uint64        // about what the present keys take on disk; nil until that has been measured
 	Largest    []ContractSize // as measured lately, largest first
-	Objections []Objection    // that the leader has not decided
 
 	Lane *LaneHealth // lanes, and gateways for their standby
 

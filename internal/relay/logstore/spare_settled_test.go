@@ -80,7 +80,7 @@ func TestSparedEntriesKeepTheirSettlements(t *testing.T) {
 				for _, c := range task.Entry.Claims {
 					outcome.Changes = append(outcome.Changes, entry.Change{Key: c.Key, After: log.Value(c.Key, outcome.Position)})
 				}
-				graph.Finish(task, outcome)
+				graph.Agree(task, outcome)
 			}
 			for _, need := range needs {
 				if graph.Lacks(need) {

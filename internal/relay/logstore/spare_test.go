@@ -35,7 +35,7 @@ func restart(t *testing.T, log *logtest.Log, v *logstore.View, g entry.Group, du
 				equal(t, "an input", task.Inputs[i], log.Value(c.Key, task.Entry.Position-1))
 				outcome.Changes = append(outcome.Changes, entry.Change{Key: c.Key, After: log.Value(c.Key, task.Entry.Position)})
 			}
-			graph.Finish(task, outcome)
+			graph.Agree(task, outcome)
 		}
 		if needs = append(needs, graph.Needs()...); len(needs) > 0 {
 			i := random.IntN(len(needs))

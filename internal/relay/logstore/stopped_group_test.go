@@ -174,7 +174,7 @@ func (pool busyPool) restart(t *testing.T, v *logstore.View, durable entry.Posit
 				}
 				outcome.Changes = append(outcome.Changes, entry.Change{Key: c.Key, After: after[i]})
 			}
-			graph.Finish(task, outcome)
+			graph.Agree(task, outcome)
 		}
 		for _, need := range needs {
 			if !graph.Lacks(need) {

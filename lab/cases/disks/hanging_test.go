@@ -117,7 +117,7 @@ func TestARebuildLeavesASourceWhoseDiskHangs(t *testing.T) {
 	counter := testnet.AddressIn(1, groups, "counter")
 	n := start(t, devnet.Config{Genesis: map[common.Address]cluster.Account{counter: {Code: counterCode()}}})
 	n.mustSend(testnet.Sign(testnet.NewKeyIn(0, groups), 0, &counter, nil))
-	n.AwaitChecked(1)
+	n.AwaitStored(1)
 	hung := n.hangTheNextSource()
 	n.StartAfter(launch.Wipe, "host-1-0")
 	n.Until("the source's disk hangs", hung)
