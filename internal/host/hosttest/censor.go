@@ -80,6 +80,10 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	protocol.Settlements.Handle(server, func(ctx context.Context, request *protocol.SettlementsRequest) (*protocol.SettlementsReply, error) {
 		return protocol.Settlements.Call(ctx, relay.Peer, request)
 	})
+	asHost := r.Dial(name).Member(relay.Name).Peer
+	protocol.Object.Handle(server, func(ctx context.Context, request *protocol.Objection) (*protocol.None, error) {
+		return protocol.Object.Call(ctx, asHost, request)
+	})
 	protocol.CompareBatch.Handle(server, func(ctx context.Context, request *protocol.Proof) (*protocol.CompareBatchReply, error) {
 		return protocol.CompareBatch.Call(ctx, relay.Peer, request)
 	})
