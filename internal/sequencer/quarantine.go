@@ -10,7 +10,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/rpc"
-	"weft.dev/weft/internal/sequencer/feed"
 )
 
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
@@ -23,14 +22,6 @@ func (s *sequencer) serveQuarantines(turn chan struct{}) {
 		return float64(len(s.quarantined()))
 	})
 	s.env.OnHealth(func(health *protocol.HealthReply) { health.Quarantined = s.quarantined() })
-}
-
-// reportConflicts alerts the operator. It stops no node, since only hosts can tell which settlement is right.
-func (s *sequencer) reportConflicts(conflicts []feed.Conflict) {
-	if len(conflicts) > 0 {
-		s.metrics.conflicts.Add(float64(len(conflicts)))
-		s.env.Log.Error("a node's settlement differs from the entry's settlement in the log", "suspect", conflicts[0].Node, "position", conflicts[0].Position, "count", len(conflicts))
-	}
 }
 
 // quarantined returns the quarantines in force of the nodes on the roster.
@@ -50,7 +41,7 @@ func (s *sequencer) object(ctx context.Context, o *protocol.Objection) (*protoco
 		}
 		why := judge(&now.roster, o)
 		if why == "" {
-			s.metrics.conflicts.Inc()
+			s.metrics.spared.Inc()
 			s.env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
 			return nil
 		}

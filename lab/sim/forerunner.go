@@ -53,9 +53,6 @@ func (m codeMap) Add(hash common.Hash, code []byte) (evicted bool) {
 
 func (w *world) newForerunner() {
 	f := &forerunner{keptBytes: 64 << 20}
-	if w.scenario == storm && w.chance(0.2) {
-		f.keptBytes = 32 << 10
-	}
 	f.node = w.newNode(fmt.Sprint("forerunner-", len(w.forerunners)), f)
 	f.connects = true
 	w.forerunners = append(w.forerunners, f)
@@ -182,27 +179,23 @@ type unreliable struct {
 	f *forerunner
 }
 
-func (x unreliable) RunWithin(budget uint64, work *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
-	o, overBudget := x.Executor.RunWithin(budget, work, msg, library)
-	f, claims := x.f, work.Entry.Claims
-	wrong := slices.IndexFunc(claims, func(c entry.Claim) bool { return c.Write && c.Kind == entry.Storage })
-	if !f.errs || o == nil || o.Verdict == entry.Void || wrong < 0 {
+func (x unreliable) Draft(budget uint64, work *entry.Work, msg *evm.Message, library execute.Library) (*entry.Outcome, bool) {
+	o, overBudget := x.Executor.Draft(budget, work, msg, library)
+	f := x.f
+	if !f.errs || o == nil || o.Verdict == entry.Void {
 		return o, overBudget
+	}
+	wrong := slices.IndexFunc(o.Changes, func(c entry.Change) bool { return c.Key.Kind == entry.Storage })
+	if wrong < 0 {
+		return o, false
 	}
 	f.w.mark("fault: a forerunner computes wrongly", f, o.Position)
 	f.errs, f.hasErred, f.hasEverErred, f.wrongUntil = false, true, true, f.starts()+1
-	after := slices.Clone(work.Inputs)
-	for i := range claims {
-		if change := o.Find(&claims[i].Key); change != nil {
-			after[i] = change.After
-		}
-	}
-	after[wrong][31] ^= 1 << slices.Index(f.w.forerunners, f) // no two are wrong in the same way
-	o.Changes, o.Outputs = work.Changes(after, false), work.Entry.PackOutputs(after)
+	o.Changes[wrong].After[31] ^= 1 << slices.Index(f.w.forerunners, f) // no two are wrong in the same way
 	return o, false
 }
 
-// strikeForerunner has one restart, freeze, lag, lose its code or compute wrongly.
+// strikeForerunner has one restart, freeze, lag, lose its memory or its code, or compute wrongly.
 func (w *world) strikeForerunner() {
 	if len(w.forerunners) == 0 {
 		return
@@ -220,6 +213,10 @@ func (w *world) strikeForerunner() {
 			w.mark("fault: a forerunner's cores are slow", f)
 			f.isSlow = true
 			w.later(func() { f.isSlow = false })
+		},
+		func() {
+			f.keptBytes = 32 << 10
+			w.crash("a forerunner, which returns with little memory", f.node)
 		},
 		func() { clear(f.codes) },
 		func() { f.errs = true },

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -34,10 +35,10 @@ func Decode(packed *entry.PackedBatch, codes cache.Codes) (_ *Batch, err error) 
 		if n.job, err = decodeJob(packed, i); err != nil {
 			return nil, fmt.Errorf("an entry of batch %d: %w", h.Seq, err)
 		}
-		if n.position = n.job.entry.Position; n.position != h.Last-entry.Position(len(b.nodes)-1-i) {
+		if n.position = n.job.work.Entry.Position; n.position != h.Last-entry.Position(len(b.nodes)-1-i) {
 			return nil, fmt.Errorf("batch %d has position %d out of turn", h.Seq, n.position)
 		}
-		n.bytes = nodeBytes + n.job.entry.Size()
+		n.bytes, n.isHeavy = nodeBytes+n.job.work.Entry.Size(), n.job.work.Entry.GasClaim > lightGas
 	}
 	for i := range b.settled {
 		if b.settled[i], err = packed.Settled[i].UnpackNote(); err != nil {
@@ -51,23 +52,20 @@ func Decode(packed *entry.PackedBatch, codes cache.Codes) (_ *Batch, err error) 
 }
 
 func decodeJob(packed *entry.PackedBatch, i int) (*job, error) {
-	e, err := packed.Entry(i)
-	if err != nil {
+	j := spareJobs.Get().(*job)
+	e := j.work.Entry
+	if err := packed.EntryInto(i, e); err != nil {
 		return nil, err
 	}
-	j := &job{entry: e, mostGas: 1}
+	j.work.Inputs, j.mostGas = packing.Resize(j.work.Inputs, len(e.Claims)), 1
 	if tx, err := evm.Decode(e.Raw, e.Sender); err == nil { // a step of a move holds none
 		tx.Delegations = e.Delegations
-		j.message, j.mostGas = &tx.Message, cmp.Or(e.GasClaim, tx.Gas, 1)
+		j.message, j.kind, j.mostGas = &tx.Message, kindOf(&tx.Message), cmp.Or(e.GasClaim, tx.Gas, 1)
 	}
-	j.isHeavy, j.mostGas = e.GasClaim > lightGas, min(j.mostGas, lightGas)
+	j.mostGas = min(j.mostGas, lightGas)
 
-	count := min(e.Previous, 1)
 	for i := range e.Claims {
-		count += min(e.Claims[i].Writer, 1)
-	}
-	j.inputs = make([]input, 0, count)
-	for i := range e.Claims {
+		j.work.Inputs[i] = e.Claims[i].Value
 		if writer := e.Claims[i].Writer; writer != 0 {
 			j.inputs = append(j.inputs, input{writer: writer, claim: int32(i)})
 		}
