@@ -1,6 +1,8 @@
 # Bug 177: a node that computes wrongly answers before it is caught
 
-**A limit,** and outside the fault model: nodes crash, pause and have bad disks, but here one's program, processor or memory is wrong. It is from the inventory of documented limits.
+**Fixed,** by [two runs before a receipt](two-runs.md) and [before a stored result](two-runs-at-hosts.md). What is left is [bug 565](bug-565-what-two-runs-do-not-catch.md). The sections before the last two tell the earlier attempts, whose code and tests are gone.
+
+It was first called a limit, and outside the fault model: nodes crash, pause and have bad disks, but here one's program, processor or memory is wrong. It is from the inventory of documented limits.
 [Bug 108](bug-108-history-keeps-what-it-sealed.md) is history's side of it.
 
 ## How it shows
@@ -88,3 +90,6 @@ That price buys too little. The wrong witness that one host gives is an input of
 ## Mended for finishers
 The argument above was wrong for receipts: a second run needs no host, since an entry carries its inputs. No receipt, acknowledgement or settlement now leaves a finisher on one machine's run.
 [Two runs before a receipt](two-runs.md) has the design, its cost and its tests. So three rows of the last table are gone: the answers of a finisher before its comparison, a gateway that dies before it settles, and a second settlement or a false void.
+
+## Mended for hosts and history
+The argument was wrong for hosts too: a lone host needs no replica for a second run, since any node can make one. See [two runs before a stored result](two-runs-at-hosts.md).

@@ -181,7 +181,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
-| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |
+| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | fixed |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
 | [179](bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
 | [180](bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
@@ -545,6 +545,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
 | [564](bug-564-an-aim-that-doubled.md) | A call that reads the block waited for 20 s after a few stalls of the log | fixed |
+| [565](bug-565-what-two-runs-do-not-catch.md) | Two runs do not catch a release that is wrong everywhere, bad memory, or a wrong call or trace | open |
 
 ## Earlier bugs
 

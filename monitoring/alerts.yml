@@ -114,10 +114,10 @@ groups:
           summary: Every host of group {{ $labels.group }} has at least {{ $value }} entries to run.
 
       - alert: WeftHostsDisagree
-        expr: increase(weft_host_disagreements_total[15m]) + increase(weft_host_contradictions_total[15m]) + increase(weft_host_diverged_total[15m]) > 0
+        expr: increase(weft_host_outvoted_total[15m]) + increase(weft_host_contradictions_total[15m]) + increase(weft_host_diverged_total[15m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} and another host differ on a result. Keep their logs and disks."
+          summary: "{{ $labels.node }} and other nodes differ on a result. Keep their logs and disks."
 
       - alert: WeftNodeInQuarantine
         expr: max(weft_sequencer_quarantined_nodes) > 0
@@ -130,12 +130,6 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has found a settlement that differs from another result. See docs/quarantine.md."
-
-      - alert: WeftSettlementsMissed
-        expr: increase(weft_host_settlements_missed_total[15m]) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.node }} did not get some settlements, and so could not check those receipts."
 
       - alert: WeftDamagedDisk
         expr: increase(weft_host_corrupt_total[1h]) > 0 or max_over_time(weft_relay_damaged[1h]) > 0

@@ -45,7 +45,7 @@ type writer struct {
 	blocks uint64                // in a segment, at most
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 
-	askOthers    func(context.Context, *entry.Work)
+	askOthers    func(context.Context, *entry.Work) // or nil
 	keepUnsealed func(context.Context, *running)
 	mayGive      func(block uint64) string // names another node that may have it
 }
@@ -80,7 +80,6 @@ func (h *historian) newWriter(after uint64) *writer {
 		droppedBefore: h.catalog.DroppedBefore(), log: env.Log, logName: roster.Log,
 		draft: segment.NewBuilder(), last: after, full: make(chan *segment.Builder),
 		blocks: max(uint64(sealInterval(env.Cluster)/entry.BlockInterval), 1), wanted: &h.wanted, keepUnsealed: h.keepUnsealed, mayGive: h.mayGiveBlock,
-		askOthers: h.askOthers,
 	}
 	w.sealAll = func(ctx context.Context) error { return errors.Join(w.seal(ctx), w.awaitStored(ctx)) }
 	return w
@@ -90,6 +89,7 @@ func (h *historian) newWriter(after uint64) *writer {
 func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) error {
 	env, c := h.env, h.catalog
 	w := h.newWriter(c.Before(first).LastBlock)
+	w.askOthers = h.askOthers
 	end := new(segment.Block)
 	if w.last > 0 {
 		var err error

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/lab/known"
 )
 
 // Bug 177. The rig asks each host for witnesses and values all the time, and Check judges every answer.
@@ -141,6 +142,30 @@ func TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack(t *testing.T) {
 	if n := r.Metric(second, "weft_host_diverged_total") + r.Metric(third, "weft_host_diverged_total"); n > 0 {
 		t.Error("a right host gave up its state")
 	}
+}
+
+// The value is under a right checksum, as if the host's memory had gone bad after the match.
+func TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch(t *testing.T) {
+	known.Bug(t, 565).MayFailWith("it gives the wrong value")
+	if clocktest.Run(t, TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	stray := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
+	plantAt(t, r, first, stray)
+	planted := storedEnd(t, r, first)
+	r.Rest()
+	r.Stop(second)
+	r.Stop(third)
+	r.StartHost(first)
+	r.Until("it answers", func() bool {
+		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{stray}})
+		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
+			t.Fatal("it gives the wrong value")
+		}
+		return err == nil
+	})
 }
 
 func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {

@@ -118,7 +118,7 @@ var unconfirmed = edit{"attempt/finish/worker.go", "&& slices.Equal(a.early.Inpu
 // wrongRuns adds one to the gas of every entry that runs in the node that WEFT_WRONG names, whatever its role.
 var wrongRuns = []edit{
 	{"evm/execute/execute.go", `"slices"`, `"os"; "slices"`},
-	{"evm/execute/execute.go", "o.Digest = x.digest(*o, e.Rules)", `if slices.Contains(os.Args, os.Getenv("WEFT_WRONG")) { o.GasUsed++ }; o.Digest = x.digest(*o, e.Rules)`},
+	{"evm/execute/execute.go", "o.Digest = x.digest(*o, e.Rules)", `if slices.Contains(os.Args, os.Getenv("WEFT_WRONG")) { o.GasUsed++; for i := range o.Changes { if o.Changes[i].Key.Kind == entry.Storage { o.Changes[i].After[0]++ } } }; o.Digest = x.digest(*o, e.Rules)`},
 }
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {

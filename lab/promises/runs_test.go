@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -122,12 +123,13 @@ func TestWrongPredictionsAreHarmless(t *testing.T) {
 	runRandom(t, 1, o)
 }
 
-// Bug 177. A gateway, lane or forerunner whose runs are wrong gives no wrong receipt and is stopped, and a replica whose runs are wrong stops no gateway.
+// Bug 177. A node of any role whose runs are wrong gives no wrong receipt or value, and is stopped.
 func TestPlantedWrongRuns(t *testing.T) {
 	binary := plant.Build(t, t.TempDir(), wrongRuns)
 	start := func(t *testing.T, wrong string) wrongNetwork {
 		t.Parallel()
-		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, Groups: 1}, Env: []string{"WEFT_WRONG=" + wrong}})
+		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, Groups: 1, Replicas: 3, History: 1},
+			Env: []string{"WEFT_WRONG=" + wrong}, Genesis: map[common.Address]cluster.Account{plantedCounter: {Code: common.FromHex("5f546001015f55")}}})
 		return wrongNetwork{n, health.NewMonitor(n.Operator), n.Clients(20 * time.Second)}
 	}
 	t.Run("in a gateway", func(t *testing.T) {
@@ -168,15 +170,29 @@ func TestPlantedWrongRuns(t *testing.T) {
 			t.Error("the other gateway was blamed too")
 		}
 	})
-	t.Run("in a replica", func(t *testing.T) {
-		n := start(t, "host-0-2")
-		sendToBoth := func() { n.Must(errors.Join(n.send(0, 1), n.send(1, 1))) }
-		n.until("host-0-2 objects to what gateway-0", sendToBoth)
-		n.until("host-0-2 objects to what gateway-1", sendToBoth)
-		time.Sleep(3 * time.Second) // in which it repeats its objections
-		sendToBoth()
-	})
+	for name, wrong := range map[string]string{"in a runner": "host-0-0", "in a replica": "host-0-1", "in history": "history-0"} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, wrong)
+			if wrong == "host-0-1" { // it runs little until it has to take over
+				n.Do(launch.Kill, "host-0-0")
+			}
+			var count int64
+			countOne := func() {
+				n.clients[0].MustSend(testnet.Sign(testnet.NewKey(), 0, &plantedCounter, nil))
+				count++
+				if got := common.HexToHash(n.clients[0].Call("eth_getStorageAt", plantedCounter, "0x0", "latest").Str); got.Big().Cmp(big.NewInt(count)) != 0 {
+					t.Fatalf("after %d calls the counter has %v", count, got)
+				}
+			}
+			n.until(wrong+" is in quarantine", countOne)
+			if countOne(); n.shows("clear gateway") {
+				t.Error("a gateway was blamed too")
+			}
+		})
+	}
 }
+
+var plantedCounter = common.Address{0xc0}
 
 type wrongNetwork struct {
 	*testnet.Net

@@ -44,6 +44,7 @@ func TestANodeThatRunsWronglyGivesNoClientAWrongReceiptAndIsStopped(t *testing.T
 	}{
 		{"gateway-0", false}, {"lane-0", false}, {"forerunner-0", false},
 		{"gateway-0", true}, {"lane-0", true}, {"gateway-1", true}, // that has no client, and only makes second runs
+		{"host-0-0", false}, {"host-0-0", true}, {"history-0", false},
 	} {
 		t.Log(c)
 		callPastAWrongNode(t, c.wrong, c.forerunnersDown)
@@ -53,7 +54,7 @@ func TestANodeThatRunsWronglyGivesNoClientAWrongReceiptAndIsStopped(t *testing.T
 func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 	const senders, calls = 8, 20
 	sum := common.Address{'s'}
-	c := nodetest.New(t, cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, History: 1})
+	c := nodetest.New(t, cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, History: 1, Replicas: 2})
 	c.File.Limits.AllowUnprotectedTxs = true // so the wrong node takes the signatures
 	c.File.Genesis[sum] = cluster.Account{
 		Code: program.New().Op(vm.PUSH0, vm.SLOAD, vm.CHAINID, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0).Bytes(),
@@ -94,12 +95,51 @@ func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 		}
 	}
 
-	time.Sleep(5 * time.Second) // in which hosts compare all settlements
+	time.Sleep(5 * time.Second) // in which hosts and history run all entries
 	network := c.Dial(certs.Operator)
 	status, err := protocol.Health.Call(t.Context(), network.Member("sequencer-0").Peer, new(protocol.None))
 	must(t, err)
 	if q := status.Quarantined; len(q) != 1 || q[0].Node != wrong || !strings.Contains(q[0].Why, "outvoted") {
 		t.Errorf("with %s wrong, these are in quarantine: %+v", wrong, q)
+	}
+}
+
+// Bug 177. The call only stores CHAINID, so no receipt shows the fault, and a record does not keep what was written.
+func TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue(t *testing.T) {
+	if clocktest.Run(t, TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue) {
+		return
+	}
+	evm.Traces.TurnOff()
+	keeper := common.Address{'k'}
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
+	c.File.Limits.AllowUnprotectedTxs = true
+	c.File.Genesis[keeper] = cluster.Account{Code: program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE).Push(32).Op(vm.PUSH0, vm.LOG0).Bytes()}
+	for _, n := range c.File.Nodes {
+		c.Start(n.Name, roles.Run)
+	}
+	loggedBy(t, types.MustSignNewTx(cluster.DevKeys()[0], types.HomesteadSigner{}, &types.LegacyTx{To: &keeper, Gas: 100_000}), c.File.URLs())
+	history := c.Dial("host-0-0").Member("history-0").Peer
+	stored := func() uint64 {
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			page, err := protocol.Replay.Call(t.Context(), history, new(protocol.ReplayRequest))
+			if err == nil && len(page.Results) > 0 {
+				return page.Results[len(page.Results)-1].Outcome.Find(&entry.Key{Address: keeper}).After.Big().Uint64()
+			}
+		}
+		t.Fatal("history gives no result")
+		return 0
+	}
+	stored()
+	c.Stop("history-0")
+	c.Start("history-0", runWrongly)
+	if got := stored(); got != cluster.DevChainID {
+		t.Errorf("history gives a host the value %d", got)
+	}
+	time.Sleep(time.Second)
+	status, err := protocol.Health.Call(t.Context(), c.Dial(certs.Operator).Member("sequencer-0").Peer, new(protocol.None))
+	if must(t, err); len(status.Quarantined) != 1 || status.Quarantined[0].Node != "history-0" {
+		t.Errorf("these are in quarantine: %+v", status.Quarantined)
 	}
 }
 

@@ -1,0 +1,36 @@
+# Two runs before a stored result
+
+**Problem.** A host stored and told whatever it had computed, and compared afterwards. So a wrong run gave wrong values for about 4 s, or for as long as its replicas were away ([bug 177](bug-177-a-node-that-computes-wrongly.md)).
+Each way in which that could spread had got a mechanism of its own.
+
+**Decision.** A task in the schedule gets its `Outcome` only once it is agreed (`host/schedule/agree.go`). Reads, witnesses, answers to other groups, the store and so snapshots all read that one field.
+
+| The host's run | Counts when |
+|---|---|
+| has an agreed settlement, as a rule | the digests are equal. That costs one comparison |
+| has a settlement of earlier rules | its checksums of the receipt, writes and code are equal, and its runner is on another machine. Those do not cover the growth. The host prefers its own outcomes to such a settlement's inputs |
+| has none, and somebody waits or 3 s have passed | a forerunner or any other node has the same checksum. That is the finishers' `agreement.Panel`, driven by `remote.Referee` |
+| differs | two other runs agree. The host stores their outcome, and tells the leader of its own fault |
+| ran no EVM: a step of a move, or an attempt after a void | at once |
+
+History already sealed nothing that differed from a settlement's receipt. Now it compares the digest too, and keeps that in the record, for 8 bytes.
+A record has no writes, so history and a restore run it again for a host. The digest is the second run for that. History has records without one run by another node. A restore has no other node, and checks only their receipts, as before.
+
+## Choices
+- **No run takes an input that is not agreed.** A finisher runs ahead, and must run again what was built on a wrong outcome. A host could too. But with settlements its entries already run side by side, and without them it is a fallback. So there each link pays a round trip to another node, and nothing is ever run twice.
+- **Two against two.** A node that makes a second run is given the host's copy of the entry. If that has gone bad, the two agree against an agreed settlement. Never to overrule a settlement would stop a group for good after one fault that two machines share. So the engine ends, and the next reads the log again. Only if that run differs too does the host go by its own side.
+- **A lone host does not report itself.** The leader spares only a group's last *listed* host, so it would have stopped the last *live* one. The host first asks whether a replica answers. Its wrong runs only cost time.
+- **Replicas do not hurry an entry that their runner has.** They used to, since the runner had waited 1.5 s for the settlement. Now a runner gives a result as soon as it is stored, so they wait for the settlement like the runner.
+- **Earlier rules' settlements count.** To have other nodes run every entry for every replica would multiply the work of a network that is between its restart and its switch of rules.
+
+## What was deleted
+The comparer and its blame, hosts' standing objections and the leader's count of them, the samples between groups, checked and copied positions with the method `Checked`, abstaining from votes, the second engine and its four reasons,
+the runs on a settlement's inputs that were checked and repeated later, lineages, and the outbox's wait for settlements. The alert `WeftSettlementsMissed` went with them.
+
+The replicas' tallies stay, for what goes bad after the match. So does one watermark in the store, `Checks.Through`, since a restore must know which results of an earlier release to run again.
+
+**What that loses.** A lone host no longer runs its newest results again as it starts, and two tied hosts wait for the third. Both found only a stored result that differs from the log's, which now takes bad memory or an earlier release: [bug 565](bug-565-what-two-runs-do-not-catch.md).
+
+## Tests
+`TestAHostThatComputesWronglyStoresAndTellsNothingWrongAndIsStopped` and `TestALoneHostThatRepeatsItsFaultGoesOnAndGivesNoWrongValue`, in `internal/host`; `TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue`, in `internal/ops/roles`;
+`TestAWrongRunOfAHostIsNeitherStoredNorTold` and two planted bugs, in `lab/sim`, which has no history node; and `TestPlantedWrongRuns`, on real processes.
