@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
@@ -55,6 +56,9 @@ func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
 				for p := entry.Position(3); p <= entries; p++ {
 					en := &entry.Entry{Place: entry.Place{Position: p, Block: 1, Ancestry: entry.Ancestry("").Next(1, [32]byte{1}), Rules: compat.Rules.Newest, Groups: []entry.Group{0}}, Attempt: attempt}
 					e.graph.Hold(en, message(en))
+					note := execute.New(e.env.Cluster.ChainID).Run(&entry.Work{Entry: en, Inputs: []common.Hash{hash, {}}}, message(en), e.library).Settlement(en.Sender, en.Nonce)
+					note.Second = 1
+					e.graph.Settle(&note)
 				}
 			})
 			inMemory := func() (bytes int, busy bool) {
