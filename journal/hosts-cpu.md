@@ -144,3 +144,4 @@ So the old rule also moved the role there, and **that experiment does not reprod
 
 [A patch](patches/steadier-window-at-hosts.patch) sizes a window by what was in flight when the work was sent, keeps it for a while, and slows its growth. It is not applied: p99 stayed at 9 to 10 s, and the bursts remained. It also needs a change to the pool's invariants.
 Our guess at the rest is that a job's turn counts from the log's end when it is granted. So jobs that then wait for the lane leave the window before they are ordered. The pool's own model of hosts shows none of this.
+[The brake was later replaced](the-hosts-brake.md), so the patch no longer applies.

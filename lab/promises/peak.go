@@ -74,6 +74,18 @@ var slowSyncs = mishap{what: "syncs take 400 ms", silent: true, do: func(s *stag
 	s.board.Set(names, func(c *fault.Condition) { c.SyncsTake = 0 })
 }}
 
+// slowHosts starves one replica of the pool's group, and then all three, so that the gateways' brakes have to hold its load.
+func slowHosts(s *stage) {
+	g := s.homes[s.pool]
+	s.strike(minor(s.group(g)[0]), starved(20*time.Millisecond), 8)
+	s.rest(3)
+	s.strike(s.down(g), starved(20*time.Millisecond), 12)
+	s.rest(8)
+	for _, p := range s.do(launch.Status, s.role(cluster.Gateway)...) {
+		s.record.count("transactions held back for slow hosts", metric(p, "weft_gateway_brakes_total"))
+	}
+}
+
 // sickMachines is bug 244.
 func sickMachines(s *stage) {
 	operator := s.dial()

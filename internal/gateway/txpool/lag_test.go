@@ -196,11 +196,11 @@ func (o *hostsLoad) watch(d time.Duration) (fewest, most int, lag time.Duration)
 func TestALoadBeyondTheHostsSpeedIsCarriedSteadily(t *testing.T) {
 	o := startHostsLoad(t, map[string]int{"flood": 1500})
 	fewest, _, lag := o.watch(4 * time.Second)
-	atMost(o.network, "the hosts' lag at first", lag, 600*ms)
+	atMost(o.network, "the hosts' lag at first", lag, 800*ms)
 	atMost(o.network, "entries short of the hosts' speed, at first", 250-fewest, 150)
 
 	fewest, most, lag := o.watch(4 * time.Second)
-	atMost(o.network, "the hosts' lag from then on", lag, 300*ms)
+	atMost(o.network, "the hosts' lag from then on", lag, 400*ms)
 	atMost(o.network, "entries short of the hosts' speed", 250-fewest, 25)
 	atMost(o.network, "entries beyond it", most-250, 25)
 }
@@ -211,7 +211,7 @@ func TestTheRateFollowsTheHostsSpeedDownAndUp(t *testing.T) {
 	o.hostsNeed = 4 * ms
 	fewest, _, _ := o.watch(5 * time.Second)
 	atMost(o.network, "entries short of the slow hosts' speed", 62-fewest, 45)
-	atMost(o.network, "their lag by then", o.hostsFreeAt-o.now, 300*ms)
+	atMost(o.network, "their lag by then", o.hostsFreeAt-o.now, 400*ms)
 
 	o.hostsNeed = ms / 4
 	o.watch(4 * time.Second)

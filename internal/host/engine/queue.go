@@ -79,7 +79,10 @@ func (e *Engine) progress() *protocol.ProgressReply {
 	defer e.mu.Unlock()
 	if runner := e.sharing.progress.Load(); runner != nil && e.sharing.following.Load() && e.IsCurrent() {
 		own := *runner
-		own.Taken, own.Light, own.Heavy = e.graph.Watermark(), e.lightRuns.ended(runner.Light), e.heavyRuns.begun(runner.Heavy)
+		own.Light, own.Heavy = e.lightRuns.ended(runner.Light), e.heavyRuns.begun(runner.Heavy)
+		if taken := e.graph.Watermark(); taken < e.Due() { // otherwise it waits for results, which may wait for another group
+			own.Taken = taken
+		}
 		return &own
 	}
 	taken := e.graph.Watermark()

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"container/heap"
 	"context"
 	"math/big"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -91,5 +93,43 @@ func TestABacklogOfLargeOutcomesTakesBoundedMemory(t *testing.T) {
 				check()
 			}
 		})
+	}
+}
+
+// No link of a chain ever waits for a core, since each is ready only once the one before has ended.
+func TestProgressStopsAtTheLinkOfAChainThatIsRunning(t *testing.T) {
+	if clocktest.Run(t, TestProgressStopsAtTheLinkOfAChainThatIsRunning) {
+		return
+	}
+	e := idleEngine(t.Context(), t, nodetest.New(t, cluster.Shape{}))
+	e.graph.Advance(1000)
+	running := &schedule.Task{Position: 5}
+	heap.Push(&e.lightRuns.waiting, running)
+	e.lightRuns.take(nil, lightAtOnce, entry.Forever)
+	if got := e.progress().Light; got != 4 {
+		t.Errorf("while it runs position 5, the host says that it has reached %d", got)
+	}
+	e.lightRuns.end(running)
+	if got := e.progress().Light; got != 1000 {
+		t.Errorf("with nothing that it could run, the host says that it has reached %d", got)
+	}
+}
+
+func TestAReplicaThatTrailsItsRunnerSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAReplicaThatTrailsItsRunnerSaysSo) {
+		return
+	}
+	e := idleEngine(t.Context(), t, nodetest.New(t, cluster.Shape{}))
+	e.follower.current.Store(int64(time.Since(started)) + 1)
+	e.sharing.following.Store(true)
+	e.sharing.progress.Store(&protocol.ProgressReply{Light: entry.Forever, Heavy: entry.Forever, Taken: 900})
+	e.sharing.offered.Store(700)
+	e.graph.Advance(100)
+	if got := e.progress().Taken; got != 100 {
+		t.Errorf("it has taken 100 of the 700 that it was offered, and says %d", got)
+	}
+	e.graph.Advance(700)
+	if got := e.progress().Taken; got != 900 {
+		t.Errorf("it has taken all that it was offered, and says %d where its runner says 900", got)
 	}
 }

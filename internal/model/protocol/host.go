@@ -70,7 +70,7 @@ type WitnessReply struct {
 // A replica that takes its runner's results repeats what the runner has last said.
 type ProgressReply struct {
 	Light, Heavy entry.Position
-	Taken        entry.Position // up to here this very host has the log
+	Taken        entry.Position // up to here it has the log, or as much as it has taken of the results that it was offered
 	// The positions move in jumps, which may be seconds apart on a swamped host. These say how long ago a run of each kind ended, or are 0 if none has.
 	LightAgoMs, HeavyAgoMs int64
 }
