@@ -3,6 +3,8 @@
 // What a lane does is in package serial, whose loops get a core each. This package gives the rest to other cores: decoding
 // offers, the workers' runs, the signatures that contracts check, and a finish.Finisher, with its runs after ordering.
 //
+// Package division shares the calls among the lane nodes, and among their loops.
+//
 // Every gateway has a lane too, which the sequencers name while no lane node is alive.
 package lane
 
@@ -16,6 +18,7 @@ import (
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -40,7 +43,7 @@ const (
 const pagesAhead = 16
 
 // Loops returns how many serial loops a lane node has.
-func Loops() int { return min(1+workers.Cores()/4, serial.MostLoops) }
+func Loops() int { return min(1+workers.Cores()/4, protocol.MostLoops) }
 
 // Run is the node.Role of a lane.
 func Run(ctx context.Context, env *node.Env) error {
@@ -82,7 +85,8 @@ type Lane struct {
 	ownGateway func(*protocol.ReportRequest)
 
 	loops     []*predictor
-	division  *serial.Division
+	node      *serial.Node
+	member    *division.Member // on the finisher's loop
 	finishing *remote.World
 	finisher  *finish.Finisher
 	position  atomic.Uint64 // the end of the log, as the finisher has last heard
@@ -100,10 +104,11 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 	for i := range loops {
 		p := &predictor{World: remote.New(ctx, env, c.Codes), lane: l}
 		p.workers = StartWorkers(ctx, p.Loop, i)
-		p.serial = serial.New(serial.Config{ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
+		p.serial = serial.New(serial.Config{Name: name, ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
 		l.loops, lanes = append(l.loops, p), append(lanes, p.serial)
 	}
-	l.division = serial.Divide(lanes)
+	l.node = serial.Join(lanes)
+	l.member = division.NewMember(division.Config{Name: name, Loops: loops, Tally: &l.node.Tally}, &l.finishing.Clock, dividing{l})
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}
 	config.SpareCores = min(workers.Cores()/2, mostRecorders)
 	l.finisher = finish.New(config, &l.finishing.Clock, l.finishing)
@@ -117,6 +122,11 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))
 	})
+	protocol.ReportCensus.HandleInline(env.Server, func(ctx context.Context, census *protocol.Census, reply func(*protocol.None, error)) {
+		census.Lane = rpc.CallerName(ctx)
+		l.finishing.Post(func() { l.member.Hear(census) })
+		reply(new(protocol.None), nil)
+	})
 	remote.ServeReruns(env, c.Codes)
 	env.MeasureSpeed(ctx, func() entry.Position { return entry.Position(l.position.Load()) }, func() detector.Sample {
 		return detector.Sample{HasWork: l.finishing.HasWork() || slices.ContainsFunc(l.loops, (*predictor).hasWork)}
@@ -127,14 +137,28 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 
 func (l *Lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
-		for i, own := range l.division.Split(events) {
+		for i, own := range l.node.Split(events) {
 			if p := l.loops[i]; len(own) > 0 {
 				p.Post(func() { p.serial.Handle(own) })
 			}
 		}
 		l.position.Store(uint64(l.finisher.Log().Head.Position))
 	}
-	return l.finisher.Flush()
+	log := l.finisher.Log()
+	return min(l.member.Flush(log.Lane, log.Division), l.finisher.Flush())
+}
+
+// dividing is a lane's division.World.
+type dividing struct{ *Lane }
+
+func (l dividing) Loops() []protocol.LoopReport { return l.node.Loops() }
+
+func (l dividing) Propose(d *protocol.Division) { l.finisher.Propose(d) }
+
+func (l dividing) Send(lane string, census *protocol.Census) {
+	if m := l.env.Network.Member(lane); m != nil {
+		protocol.ReportCensus.Notify(m.Peer, census)
+	}
 }
 
 // Hear takes a page of updates that the cache has had.
@@ -146,9 +170,9 @@ func (l *Lane) Hear(page []byte) {
 
 // Offer takes a gateway's transactions. It does not block.
 func (l *Lane) Offer(request *protocol.OfferRequest) error {
-	var offers [serial.MostLoops][]*serial.Offer
+	var offers [protocol.MostLoops][]*serial.Offer
 	for i := range request.Offers {
-		offer, loop, err := l.division.Decode(&request.Offers[i])
+		offer, loop, err := l.node.Decode(&request.Offers[i])
 		if err != nil {
 			return err
 		}

@@ -52,7 +52,7 @@ func (g *busyGauge) read(l *loop.Loop) int {
 
 // export tells operators what the lane is doing.
 func (l *Lane) export() {
-	var busy [serial.MostLoops]busyGauge
+	var busy [protocol.MostLoops]busyGauge
 	l.env.OnHealth(func(health *protocol.HealthReply) {
 		s, busiest := l.status(), 0
 		for i, p := range l.loops {

@@ -70,6 +70,20 @@ func (f *Finisher) Reserve(keys []entry.Key) {
 	f.sendWithin(0)
 }
 
+// Propose asks the sequencers for another division.
+func (f *Finisher) Propose(d *protocol.Division) {
+	f.next.Proposed = d
+	f.sendWithin(0)
+}
+
+// Pass tells the sequencers that this gateway uses its own lane in place of another.
+func (f *Finisher) Pass(lane string) {
+	if !slices.Contains(f.next.Passed, lane) {
+		f.next.Passed = append(f.next.Passed, lane)
+	}
+	f.sendWithin(0)
+}
+
 // IsCongested reports whether the log is so slow to answer that more submissions would only wait.
 func (f *Finisher) IsCongested() bool {
 	return !f.log.Heard || f.inFlight.Len() > 0 && f.log.IsCongested(f.inFlight.Peek().news.SentAt)
@@ -115,7 +129,7 @@ func (f *Finisher) flushLog() time.Duration {
 
 func (f *Finisher) sendRequest() {
 	request, c := new(f.next), new(call)
-	request.Gateway, request.LaneOnly = f.config.Name, f.config.LaneOnly
+	request.Gateway, request.LaneOnly, request.Division = f.config.Name, f.config.LaneOnly, f.log.Division.Version
 	settled, grown := request.Settled, request.Grown // their memory is used again, so that they need not grow
 	request.Settled, request.Grown = append([]entry.Settlement(nil), settled...), append([]entry.Growth(nil), grown...)
 	clear(settled)
@@ -175,6 +189,7 @@ func (f *Finisher) takeReply(c *call) {
 		return
 	}
 	f.log.Hear(c.news)
+	c.news.Reply.Division = f.log.Division // for a loop that has not heard the earlier replies
 	f.events = append(slices.Grow(f.events, 1+len(c.attempts)), Event{Kind: Heard, News: &c.news})
 	for i, a := range c.attempts {
 		admission := &c.news.Reply.Admissions[i]

@@ -1,6 +1,7 @@
 package predict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,9 +36,10 @@ const (
 
 // A Log is what a node knows of the log's end, from the sequencers' replies.
 type Log struct {
-	Heard bool // until then, the rest means nothing
-	Head  protocol.Head
-	Lane  protocol.Lane
+	Heard    bool // until then, the rest means nothing
+	Head     protocol.Head
+	Lane     protocol.Lane
+	Division *protocol.Division // never nil
 	// RoundTrip is the usual time from a submission to its answer.
 	RoundTrip time.Duration
 	// These were the ends of the log usableAge, renewAge and fetchAge ago.
@@ -92,7 +94,7 @@ type News struct {
 }
 
 // NewLog returns a log of which nothing has been heard.
-func NewLog(clock *step.Clock) *Log { return &Log{clock: clock} }
+func NewLog(clock *step.Clock) *Log { return &Log{clock: clock, Division: new(protocol.Division)} }
 
 // Hear takes a reply.
 func (l *Log) Hear(news News) {
@@ -109,6 +111,7 @@ func (l *Log) Hear(news News) {
 	if reply.Head.Seq >= l.Head.Seq {
 		l.hearClock(news)
 		l.Heard, l.Head, l.Lane = true, reply.Head, reply.Lane
+		l.Division = cmp.Or(reply.Division, l.Division)
 	}
 
 	if heads := l.heads.All(); len(heads) == 0 || now-heads[len(heads)-1].at >= headsEvery {

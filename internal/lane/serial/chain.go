@@ -176,7 +176,7 @@ func (l *Lane) extendChain(j *job, p *prediction, aim time.Duration, mayGuess bo
 func (l *Lane) newAttempt(j *job, aim time.Duration) *attempt {
 	c := &l.chain
 	c.numbered++
-	return &attempt{loop: l.index, job: j, number: c.numbered, aim: aim, previous: j.previous()}
+	return &attempt{loop: int(l.seat.Loop), job: j, number: c.numbered, aim: aim, previous: j.previous()}
 }
 
 // link makes an attempt its job's, and lets the sender's next nonce follow it.
@@ -189,7 +189,7 @@ func (l *Lane) link(a *attempt) {
 	j.sender.unfinished++
 	j.sender.movedAt = l.clock.Now()
 	l.chain.unfinished++
-	j.countAttempts(l.index, 1, l.clock.Now())
+	l.seat.countAttempts(j.family, 1)
 	l.wake(j.sender.at(j.Tx.Nonce + 1))
 }
 
@@ -553,7 +553,7 @@ func (l *Lane) remove(a *attempt) {
 	s := a.job.sender
 	a.uses, a.previous, a.follower, a.after, a.submitted, a.job.attempt = nil, nil, nil, nil, nil, nil
 	l.chain.unfinished--
-	a.job.countAttempts(l.index, -1, l.clock.Now())
+	l.seat.countAttempts(a.job.family, -1)
 	s.unfinished--
 	if blocked := s.blocked; blocked != nil {
 		s.blocked = nil

@@ -21,9 +21,7 @@ type Offer struct {
 	hasHelp   bool   // its gateway has told the results of precompiles
 	wasBehind bool   // only its block has kept it off the short path
 	wasSteady bool   // so it has had its chance of the short path
-	// These are nil unless a Division has set them.
-	family *family
-	move   *move
+	family    protocol.Family
 	// short is nil unless it is on the short path. Until it leaves that, its keys have no cells.
 	short *shortAttempt
 
@@ -55,14 +53,6 @@ const spareClaims = 2
 
 // Decode does the part of taking an offer that needs no step. Any goroutine may call it.
 func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
-	o, err := decode(offered)
-	if err == nil {
-		l.prepare(o)
-	}
-	return o, err
-}
-
-func decode(offered *protocol.Offered) (*Offer, error) {
 	tx, err := evm.Decode(offered.Raw, offered.Sender)
 	if err == nil {
 		err = evm.Remember(offered.Verified)
@@ -71,12 +61,8 @@ func decode(offered *protocol.Offered) (*Offer, error) {
 		return nil, err
 	}
 	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
-	o := &Offer{Offered: *offered, Tx: tx}
+	o := &Offer{Offered: *offered, Tx: tx, family: protocol.FamilyOf(tx.Data)}
 	o.Verified, o.hasHelp = nil, len(offered.Verified) > 0
-	return o, nil
-}
-
-func (l *Lane) prepare(o *Offer) {
 	o.shape = shapeOf(o, l.config.Cache)
 	o.variables = variablesOf(o)
 	o.short = l.shortAttemptOf(o)
@@ -84,6 +70,7 @@ func (l *Lane) prepare(o *Offer) {
 		o.memory = runMemory{make([]evm.Access, 0, n), make(entry.Claims, n), make([]common.Hash, n)}
 	}
 	l.table.findCells(o)
+	return o, nil
 }
 
 // A stage is what a job waits for.
@@ -183,7 +170,7 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)         // see protocol.Finished
 	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && !isOlder { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
-		twin.Ticket, twin.Term, twin.credited = offer.Ticket, offer.Term, true
+		twin.Ticket, twin.Term, twin.Division, twin.credited = offer.Ticket, offer.Term, offer.Division, true
 		l.returnCredit(twin)
 		return
 	}
@@ -195,12 +182,7 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 // admit queues a job that has no attempt, if it is its turn.
 func (l *Lane) admit(j *job) {
 	j.stage, j.attempt, j.blockAt = atHand, nil, 0
-	if j.move != nil && !j.move.isOver(l.clock.Now(), l.log.Overdue()) {
-		j.stage = deferred
-		l.clock.After(2*listenEvery, func() { l.admit(j) })
-		return
-	}
-	if j.move = nil; j.short != nil && l.admitShort(j) {
+	if j.short != nil && l.admitShort(j) {
 		return
 	}
 	l.leaveShortPath(j)

@@ -4,8 +4,8 @@
 // attempt to its chain. For a key that it lacks it guesses, and goes on while the witness is fetched. Attempts are handed
 // to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun.
 //
-// Calls whose keys don't follow the values need no prediction, and take a short path (short.go). A node whose loop is
-// full divides the rest between several (division.go).
+// Calls whose keys don't follow the values need no prediction, and take a short path (short.go). The calls may be divided
+// among several nodes, and among several loops of each (node.go).
 //
 // Under load, workers make the runs, and the loop only checks and appends them. See strand.go and worker.go.
 //
@@ -69,6 +69,7 @@ type World interface {
 
 // A Config describes one lane.
 type Config struct {
+	Name    string // of its node
 	ChainID uint64
 	Cache   *cache.Cache
 	// Workers may be nil. The loop then makes every light run.
@@ -145,18 +146,16 @@ type Lane struct {
 
 	authorities authorities
 
-	index         int          // in its Division
-	division      *Division    // if this lane makes its plans
-	strain        atomic.Int32 // the sweeps since the last plan that have found a long queue, less the others
-	strainedPlans int          // in a row. The division's lock guards it
+	seat seat
 
-	sweptAt, rotatedAt, plannedAt time.Duration
+	sweptAt, rotatedAt time.Duration
 }
 
 // New returns a lane with nothing to do.
 func New(config Config, clock *step.Clock, world World) *Lane {
 	l := &Lane{config: config, clock: clock, world: world, log: predict.NewLog(clock), barred: map[deployer]bool{}, authorities: authorities{}}
 	l.fetcher = fetch.New(clock, l.log, config.Cache, world)
+	l.seat.Node, l.seat.attempts = config.Name, map[protocol.Family]int32{}
 	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
 	l.steering, l.seconds = new(steering), new(seconds)
@@ -179,7 +178,7 @@ func (l *Lane) Flush() time.Duration {
 		l.sweepSenders()
 		l.clients.sweep(now)
 		l.sweepShapes()
-		l.sweepDivision()
+		l.sweepSeat()
 		l.sweepCells()
 		l.chain.sweep()
 		l.checkOnParticipants()

@@ -70,7 +70,7 @@ func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 // reportTo returns the next report to a gateway, and has it sent within a time.
 func (l *Lane) reportTo(g *gateway, within time.Duration) *protocol.ReportRequest {
 	if g.report == nil {
-		g.report, g.due = new(protocol.ReportRequest), step.Never
+		g.report, g.due = &protocol.ReportRequest{Lane: l.config.Name}, step.Never
 		g.report.Finished = slices.Grow(g.report.Finished, g.finished)
 	}
 	g.due = min(g.due, l.clock.Now()+within)

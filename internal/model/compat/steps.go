@@ -48,6 +48,7 @@ const (
 	// DigestWithoutGroups: an outcome's digest covers only what a run computes, so that a finisher can give it too.
 	DigestWithoutGroups Step = 4
 	// LaneByWait: the lane goes to a node whose work waits little, and no longer by the gaps between its requests.
+	// One that gateways have passed is shunned, and the calls may be divided among several.
 	LaneByWait Step = 4
 	// IndexedAddresses: a block's segment has the postings for each address's list of transactions.
 	IndexedAddresses Step = 4

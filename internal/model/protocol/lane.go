@@ -39,6 +39,8 @@ type Offered struct {
 	Flow      uint64 // which of that client's queues it is in
 	AgeMicros int64  // since it came to the gateway
 	Term      uint64 // of the Lane, as its gateway knew it. Once that has passed, the gateway offers it anew
+	Loop      uint8  // of its Seat
+	Division  uint64 // the Version that has given its family that seat, or 0 if it is there for another reason
 
 	Next      uint64         // the sender's first nonce without an attempt, as far as the gateway knows
 	Replaces  entry.Position // its void attempt, if any
@@ -102,6 +104,7 @@ func (a Addition) Covers(other Addition) bool {
 
 // A ReportRequest has news of one gateway's offers.
 type ReportRequest struct {
+	Lane     string // whose news it is
 	Taken    []Taken
 	Finished []Finished
 	Returned []Returned

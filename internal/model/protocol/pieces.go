@@ -54,5 +54,7 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 		p := pieceFor(submission.Msgsize())
 		p.Submissions = append(p.Submissions, submission)
 	}
+	last := pieceFor(0)
+	last.Division, last.Proposed, last.Passed = r.Division, r.Proposed, r.Passed
 	return pieces
 }

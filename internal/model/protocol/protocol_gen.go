@@ -1669,6 +1669,226 @@ func (z Bucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Call) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Family))
+	o = msgp.AppendUint32(o, z.Sender)
+	o = msgp.AppendUint16(o, z.Load)
+	o = msgp.AppendUint16(o, z.Keys)
+	o = msgp.AppendBool(o, z.IsLight)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Call) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		z.Family = Family(zb0002)
+	}
+	z.Sender, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Keys, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsLight")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Call) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Census) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Lane)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loops)))
+	for za0001 := range z.Loops {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt32(o, z.Loops[za0001].Strain)
+		o = msgp.AppendUint64(o, z.Loops[za0001].Division)
+		o = msgp.AppendInt32(o, z.Loops[za0001].Leaving)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
+	for za0002 := range z.Calls {
+		o, err = z.Calls[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0003 := range z.Keys {
+		o = msgp.AppendUint64(o, z.Keys[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loose)))
+	for za0004 := range z.Loose {
+		o = msgp.AppendUint32(o, z.Loose[za0004])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Census) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Lane, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loops")
+		return
+	}
+	if cap(z.Loops) >= int(zb0002) {
+		z.Loops = (z.Loops)[:zb0002]
+	} else {
+		z.Loops = make([]LoopReport, zb0002)
+	}
+	for za0001 := range z.Loops {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Loops[za0001].Strain, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Strain")
+			return
+		}
+		z.Loops[za0001].Division, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Division")
+			return
+		}
+		z.Loops[za0001].Leaving, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Leaving")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Calls")
+		return
+	}
+	if cap(z.Calls) >= int(zb0004) {
+		z.Calls = (z.Calls)[:zb0004]
+	} else {
+		z.Calls = make([]Call, zb0004)
+	}
+	for za0002 := range z.Calls {
+		bts, err = z.Calls[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls", za0002)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0005) {
+		z.Keys = (z.Keys)[:zb0005]
+	} else {
+		z.Keys = make([]uint64, zb0005)
+	}
+	for za0003 := range z.Keys {
+		z.Keys[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0003)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loose")
+		return
+	}
+	if cap(z.Loose) >= int(zb0006) {
+		z.Loose = (z.Loose)[:zb0006]
+	} else {
+		z.Loose = make([]uint32, zb0006)
+	}
+	for za0004 := range z.Loose {
+		z.Loose[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose", za0004)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Census) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.ArrayHeaderSize + (len(z.Loops) * (25 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Calls {
+		s += z.Calls[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Loose) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -3483,6 +3703,97 @@ func (z DigestRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Division) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0001 := range z.Lanes {
+		o = msgp.AppendString(o, z.Lanes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shares)))
+	for za0002 := range z.Shares {
+		o, err = z.Shares[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Division) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lanes")
+		return
+	}
+	if cap(z.Lanes) >= int(zb0002) {
+		z.Lanes = (z.Lanes)[:zb0002]
+	} else {
+		z.Lanes = make([]string, zb0002)
+	}
+	for za0001 := range z.Lanes {
+		z.Lanes[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shares")
+		return
+	}
+	if cap(z.Shares) >= int(zb0003) {
+		z.Shares = (z.Shares)[:zb0003]
+	} else {
+		z.Shares = make([]Share, zb0003)
+	}
+	for za0002 := range z.Shares {
+		bts, err = z.Shares[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Division) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Lanes {
+		s += msgp.StringPrefixSize + len(z.Lanes[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Shares {
+		s += z.Shares[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z DropReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -3940,6 +4251,34 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
 	s = 1 + 7 + z.Record.Msgsize() + 6 + msgp.Uint32Size + 4 + z.Log.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Family) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Family) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Family(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Family) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 
@@ -9804,6 +10143,54 @@ func (z *LogsRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LoopReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt32(o, z.Strain)
+	o = msgp.AppendUint64(o, z.Division)
+	o = msgp.AppendInt32(o, z.Leaving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LoopReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Strain, bts, err = msgp.ReadInt32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Strain")
+		return
+	}
+	z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Division")
+		return
+	}
+	z.Leaving, bts, err = msgp.ReadInt32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaving")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LoopReport) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *MachineState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -11327,8 +11714,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -11353,6 +11740,8 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Flow)
 	o = msgp.AppendInt64(o, z.AgeMicros)
 	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint8(o, z.Loop)
+	o = msgp.AppendUint64(o, z.Division)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.Insists)
@@ -11383,8 +11772,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 22 {
+		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11445,6 +11834,16 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loop")
+		return
+	}
+	z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Division")
 		return
 	}
 	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11523,7 +11922,7 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
@@ -15770,8 +16169,9 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Lane)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
 	for za0001 := range z.Taken {
 		// array header, size 2
@@ -15806,8 +16206,13 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Lane, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
 		return
 	}
 	var zb0002 uint32
@@ -15885,7 +16290,7 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReportRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Taken) * (19 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.ArrayHeaderSize + (len(z.Taken) * (19 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Finished {
 		s += z.Finished[za0002].Msgsize()
 	}
@@ -18095,6 +18500,48 @@ func (z *SealedReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Seat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Node)
+	o = msgp.AppendUint8(o, z.Loop)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	z.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loop")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Seat) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Node) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SegmentsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -18738,6 +19185,82 @@ func (z *SettlementsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettlementsRequest) Msgsize() (s int) {
 	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Family))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Seat.Node)
+	o = msgp.AppendUint8(o, z.Seat.Loop)
+	o = msgp.AppendBool(o, z.IsLight)
+	o = msgp.AppendBool(o, z.IsMoving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		z.Family = Family(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Seat.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Node")
+		return
+	}
+	z.Seat.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Loop")
+		return
+	}
+	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsLight")
+		return
+	}
+	z.IsMoving, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsMoving")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Share) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.StringPrefixSize + len(z.Seat.Node) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -20350,8 +20873,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -20461,6 +20984,20 @@ func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.WaitedMs)
 	o = msgp.AppendBytes(o, z.Packed)
 	o = msgp.AppendBool(o, z.IsCompressed)
+	o = msgp.AppendUint64(o, z.Division)
+	if z.Proposed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Proposed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proposed")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
+	for za0009 := range z.Passed {
+		o = msgp.AppendString(o, z.Passed[za0009])
+	}
 	return
 }
 
@@ -20806,6 +21343,54 @@ func (z *SubmitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Proposed = nil
+		} else {
+			if z.Proposed == nil {
+				z.Proposed = new(Division)
+			}
+			bts, err = z.Proposed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proposed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if cap(z.Passed) >= int(zb0012) {
+			z.Passed = (z.Passed)[:zb0012]
+		} else {
+			z.Passed = make([]string, zb0012)
+		}
+		for za0009 := range z.Passed {
+			z.Passed[za0009], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20877,15 +21462,24 @@ func (z *SubmitFields) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
 		}
 	}
-	s += msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize + msgp.Uint64Size
+	if z.Proposed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Proposed.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Passed {
+		s += msgp.StringPrefixSize + len(z.Passed[za0009])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -20897,6 +21491,15 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Lane.Node)
 	o = msgp.AppendUint64(o, z.Lane.Term)
+	if z.Division == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Division.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+	}
 	o = msgp.AppendBytes(o, (z.Seed)[:])
 	o, err = z.Admissions.MarshalMsg(o)
 	if err != nil {
@@ -20939,8 +21542,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -20981,6 +21584,22 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lane", "Term")
 		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Division = nil
+	} else {
+		if z.Division == nil {
+			z.Division = new(Division)
+		}
+		bts, err = z.Division.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
 	if err != nil {
@@ -21086,7 +21705,13 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Admissions.Msgsize()
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size
+	if z.Division == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Division.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Admissions.Msgsize()
 	if z.Move == nil {
 		s += msgp.NilSize
 	} else {

@@ -79,24 +79,29 @@ type SubmitRequest struct {
 	Packed []byte
 	// IsCompressed says that Packed is compressed for its way to the leader, which expands it again.
 	IsCompressed bool
+	Division     uint64    // the Version that the node has
+	Proposed     *Division // by the named lane, with the Version that it is to replace
+	Passed       []string  // lanes that have failed this gateway, so that it uses its own in their place
 }
 
 // SubmitFields are those of a SubmitRequest, with their generated encoding.
 type SubmitFields SubmitRequest
 
-var submitTuple = packing.GrownTuple{Released: 15, Added: 3, Empty: "\x00\xc4\x00\xc2"}
+var submitTuple = packing.GrownTuple{Released: 15, Added: 6, Empty: "\x00\xc4\x00\xc2\x00\xc0\x90"}
 
 // Msgsize implements msgp.Sizer.
 func (r *SubmitRequest) Msgsize() int { return (*SubmitFields)(r).Msgsize() }
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *SubmitRequest) MarshalMsg(b []byte) ([]byte, error) {
-	return submitTuple.Append(b, (*SubmitFields)(r), r.WaitedMs != 0 || len(r.Packed) > 0 || r.IsCompressed)
+	hasLaneNews := r.WaitedMs != 0 || r.Division != 0 || r.Proposed != nil || len(r.Passed) > 0
+	return submitTuple.Append(b, (*SubmitFields)(r), hasLaneNews || len(r.Packed) > 0 || r.IsCompressed)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *SubmitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	r.WaitedMs, r.Packed, r.IsCompressed = 0, nil, false
+	r.Division, r.Proposed, r.Passed = 0, nil, nil
 	return submitTuple.Read(b, (*SubmitFields)(r))
 }
 
@@ -166,7 +171,7 @@ func HasDelegated(value common.Hash) bool { return value[delegatedByte] != 0 }
 // NonceOf reverses NonceValue.
 func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
 
-// A Lane names the node that predicts the transactions of hot keys. No outcome depends on it.
+// A Lane names the node that predicts the transactions of hot keys, but for those that the Division gives to others. No outcome depends on it.
 type Lane struct {
 	Node string
 	Term uint64 // grows whenever another node is named
@@ -178,6 +183,7 @@ type SubmitReply struct {
 	WallMs     int64          // the leader's clock, which decides when the next block begins
 	Floor      entry.Position // a witness from before this is Stale
 	Lane       Lane
+	Division   *Division     // nil if the request has named the one in force
 	Seed       entry.MixSeed // for predictions. So only gateways and lanes may get this reply
 	Admissions Admissions
 	Move       *MoveReply

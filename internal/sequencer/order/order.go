@@ -55,6 +55,7 @@ type Machine struct {
 	code      codeHashes
 	gateways  map[string]gateway
 	lane      protocol.Lane
+	division  *protocol.Division
 	teams     *teams.Registry
 	filters   *filters
 	logs      logIndices
@@ -74,6 +75,7 @@ func New(file *cluster.File) *Machine {
 		writers:   recentWriters{young: newGeneration(0), old: newGeneration(0)},
 		senders:   senders{held: map[common.Address]uint64{}, tags: numberSet[uint64]{}, unsettled: numberSet[entry.Position]{}},
 		gateways:  map[string]gateway{},
+		division:  new(protocol.Division),
 		teams:     teams.New(file.AnonymousQuota()),
 		filters:   newFilters(nil, 0),
 	}
@@ -138,13 +140,16 @@ func (m *Machine) ApplyRecord(r *Record) (*entry.Batch, []*protocol.SubmitReply)
 	m.senders.noteSealed(m.batch)
 	r.draft, m.head.Hash = m.batch, m.batch.Header.Hash
 	m.prepared, m.batch = prepared{}, nil
-	m.nameLane()
-	for _, reply := range replies {
+	m.nameLanes(p.Requests)
+	for i, reply := range replies {
 		if reply == nil {
 			continue
 		}
 		reply.Head, reply.WallMs, reply.Floor, reply.Lane = m.head, m.wallMs, m.writers.floor, m.lane
 		reply.Seed = m.seed
+		if p.Requests[i].Division != m.division.Version {
+			reply.Division = m.division
+		}
 	}
 	if m.writers.age(m.clockMs, m.head.Position) {
 		m.forgetGateways()

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,6 +39,7 @@ type image struct {
 	Table           []valueImage // empty once the table has been moved
 	PackedPending   []attemptImage
 	Lane            protocol.Lane
+	Division        *protocol.Division `msg:",omitempty"`
 	Gateways        map[string]gatewayImage
 	Placements      []entry.Placement
 	Moves           []protocol.MoveState
@@ -92,8 +94,11 @@ type gatewayImage struct {
 	AwayMs   int64
 	Fitful   bool
 	// Versions 2 and 3 lack the rest.
-	WaitedMs   uint32
-	OutpacedMs int64
+	WaitedMs       uint32
+	OutpacedMs     int64
+	PassedBy       string
+	PassedMs       int64
+	ShunnedUntilMs int64
 }
 
 // Snapshot returns a function, safe to call from any goroutine, that encodes the
@@ -110,13 +115,16 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		Filters: maps.Clone(m.filters.byID), FiltersSweptAt: m.filters.sweptAt,
 	}
 	m.logs.save(im)
+	if m.division.Version != 0 {
+		im.Division = m.division
+	}
 	for _, pending := range m.senders.pending.all() {
 		for _, a := range pending {
 			im.PackedPending = append(im.PackedPending, attemptImage{*a.Block, a.packed(), a.Verdict, a.PlacedMs, a.SavedMs, a.Retries, a.Tag, a.Node, a.Payer})
 		}
 	}
 	for name, g := range m.gateways {
-		im.Gateways[name] = gatewayImage{g.HeardMs, g.LaneOnly, g.AwayMs, g.Fitful, g.WaitedMs, g.OutpacedMs}
+		im.Gateways[name] = gatewayImage{g.HeardMs, g.LaneOnly, g.AwayMs, g.Fitful, g.WaitedMs, g.OutpacedMs, g.PassedBy, g.PassedMs, g.ShunnedUntilMs}
 	}
 	held, _ := m.code.Table.(memory)
 	for key, value := range held {
@@ -160,10 +168,10 @@ func Restore(file *cluster.File, data []byte) (*Machine, error) {
 		restored := &attempt{Verdict: a.Verdict, PlacedMs: a.PlacedMs, SavedMs: a.SavedMs, Retries: a.Retries, Tag: a.Tag, Node: a.Node, Payer: a.Payer}
 		m.senders.add(restored.keep(*e))
 	}
-	m.lane = im.Lane
+	m.lane, m.division = im.Lane, cmp.Or(im.Division, m.division)
 	m.logs.restore(&im)
 	for name, g := range im.Gateways {
-		m.gateways[name] = gateway{g.HeardMs, g.LaneOnly, g.WaitedMs, g.OutpacedMs, g.AwayMs, g.Fitful}
+		m.gateways[name] = gateway{g.HeardMs, g.LaneOnly, g.WaitedMs, g.OutpacedMs, g.PassedBy, g.PassedMs, g.ShunnedUntilMs, g.AwayMs, g.Fitful}
 	}
 	m.teams = teams.Restore(im.Teams)
 	m.filters = newFilters(im.Filters, im.FiltersSweptAt)

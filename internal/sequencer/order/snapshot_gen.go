@@ -107,14 +107,17 @@ func (z *attemptImage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *gatewayImage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.HeardMs)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendInt64(o, z.AwayMs)
 	o = msgp.AppendBool(o, z.Fitful)
 	o = msgp.AppendUint32(o, z.WaitedMs)
 	o = msgp.AppendInt64(o, z.OutpacedMs)
+	o = msgp.AppendString(o, z.PassedBy)
+	o = msgp.AppendInt64(o, z.PassedMs)
+	o = msgp.AppendInt64(o, z.ShunnedUntilMs)
 	return
 }
 
@@ -175,6 +178,30 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PassedBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PassedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PassedMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PassedMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShunnedUntilMs, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShunnedUntilMs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -189,7 +216,7 @@ func (z *gatewayImage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *gatewayImage) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.PassedBy) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -197,8 +224,8 @@ func (z *gatewayImage) Msgsize() (s int) {
 func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.TakenLogsBy == nil {
 		zb0001Len--
@@ -212,13 +239,17 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
+	if z.Division == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.Writers == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.Pending == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -306,6 +337,19 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lane")
 			return
 		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Division"
+			o = append(o, 0xa8, 0x44, 0x69, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+			if z.Division == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Division.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Division")
+					return
+				}
+			}
+		}
 		// string "Gateways"
 		o = append(o, 0xa8, 0x47, 0x61, 0x74, 0x65, 0x77, 0x61, 0x79, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.Gateways)))
@@ -358,7 +402,7 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "FiltersSweptAt"
 		o = append(o, 0xae, 0x46, 0x69, 0x6c, 0x74, 0x65, 0x72, 0x73, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
 		o = msgp.AppendUint64(o, z.FiltersSweptAt)
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Writers"
 			o = append(o, 0xa7, 0x57, 0x72, 0x69, 0x74, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Writers)))
@@ -370,7 +414,7 @@ func (z *image) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Pending"
 			o = append(o, 0xa7, 0x50, 0x65, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
@@ -599,6 +643,23 @@ func (z *image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lane")
 				return
 			}
+		case "Division":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Division = nil
+			} else {
+				if z.Division == nil {
+					z.Division = new(protocol.Division)
+				}
+				bts, err = z.Division.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Division")
+					return
+				}
+			}
 		case "Gateways":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
@@ -782,7 +843,13 @@ func (z *image) Msgsize() (s int) {
 	for za0010 := range z.PackedPending {
 		s += z.PackedPending[za0010].Msgsize()
 	}
-	s += 5 + z.Lane.Msgsize() + 9 + msgp.MapHeaderSize
+	s += 5 + z.Lane.Msgsize() + 9
+	if z.Division == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Division.Msgsize()
+	}
+	s += 9 + msgp.MapHeaderSize
 	if z.Gateways != nil {
 		for za0011, za0012 := range z.Gateways {
 			_ = za0012
