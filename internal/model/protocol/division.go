@@ -11,7 +11,7 @@ import (
 //msgp:tuple Division Share Seat Census LoopReport Call
 
 // ReportCensus gives the named lane what it needs to divide the calls. It is not sent again.
-var ReportCensus = rpc.Define[Census, None](94, "ReportCensus", lane)
+var ReportCensus = rpc.Define[Census, None](160, "ReportCensus", lane)
 
 const (
 	// MostLoops bounds the serial loops of a lane node.
