@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/lane"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -98,7 +99,7 @@ func measure(b *testing.B, config workload.Config, part string) {
 type stage struct {
 	log       *log
 	loops     []*predictor
-	division  *serial.Division
+	node      *serial.Node
 	finishing finishing
 	finisher  *finish.Finisher
 
@@ -142,10 +143,11 @@ func start(ctx context.Context, l *load) *stage {
 	for i := range lane.Loops() {
 		p := &predictor{hosts: hosts{loop.New(), s.log}, stage: s, sifting: loop.New()}
 		pprof.Do(ctx, pprof.Labels("part", "workers"), func(context.Context) { p.workers = lane.StartWorkers(ctx, p.Loop, i) })
-		p.lane = serial.New(serial.Config{ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
+		p.lane = serial.New(serial.Config{Name: named.Node, ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
 		s.loops, lanes = append(s.loops, p), append(lanes, p.lane)
 	}
-	s.division = serial.Divide(lanes)
+	s.node = serial.Join(lanes)
+	member := division.NewMember(division.Config{Name: named.Node, Loops: len(lanes), Tally: &s.node.Tally}, &s.finishing.Clock, s)
 	s.finisher = finish.New(finish.Config{ChainID: chainID, Codes: c.Codes, SpareCores: runtime.GOMAXPROCS(0) / 2}, &s.finishing.Clock, s.finishing)
 
 	idle := func() time.Duration { return loop.Now() + time.Hour }
@@ -157,15 +159,32 @@ func start(ctx context.Context, l *load) *stage {
 	}
 	run(ctx, "finisher", s.finishing.Loop, func() time.Duration {
 		if events := s.finisher.Events(); len(events) > 0 {
-			for i, own := range s.division.Split(events) {
+			for i, own := range s.node.Split(events) {
 				if p := s.loops[i]; len(own) > 0 {
 					p.Post(func() { p.lane.Handle(own) })
 				}
 			}
 		}
-		return s.finisher.Flush()
+		return min(member.Flush(named, s.finisher.Log().Division), s.finisher.Flush())
 	})
 	return s
+}
+
+func (s *stage) Loops() []protocol.LoopReport { return s.node.Loops() }
+
+func (s *stage) Propose(d *protocol.Division) { s.finisher.Propose(d) }
+
+func (s *stage) Send(string, *protocol.Census) { panic("this benchmark has one lane") }
+
+// route is a gateway's, but keeps all of a request's offers while one's family is moving.
+func (s *stage) route(offered *protocol.Offered, data []byte) {
+	for ; ; time.Sleep(time.Millisecond) {
+		d := s.log.division.Load()
+		if share := d.ShareOf(protocol.FamilyOf(data), named); !share.IsMoving {
+			offered.Loop, offered.Division = share.Seat.Loop, d.Version
+			return
+		}
+	}
 }
 
 // offerAll returns once every offer has its outcome.
@@ -191,8 +210,9 @@ func (s *stage) offerAll(ctx context.Context) {
 
 func (s *stage) offer(request []offer) {
 	decoded := make([][]*serial.Offer, len(s.loops))
-	for _, offered := range s.gateways.prepare(request) {
-		o, loop, err := s.division.Decode(&offered)
+	for i, offered := range s.gateways.prepare(request) {
+		s.route(&offered, request[i].message.Data)
+		o, loop, err := s.node.Decode(&offered)
 		if err != nil {
 			panic(err)
 		}
@@ -226,7 +246,7 @@ func (s *predictor) Report(_ string, report *protocol.ReportRequest) {
 		for _, returned := range report.Returned {
 			o := s.stage.log.offers[returned.Ticket]
 			o.Replaces, o.Heavy, o.Insists, o.outside = returned.Replaces, returned.Reason == protocol.OverBudget, true, nil
-			s.offer([]offer{o})
+			go s.offer([]offer{o})
 		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	tagSeed       = 1
 )
 
+var named = protocol.Lane{Node: "lane", Term: 1}
+
 // A log stands in for the sequencers and the hosts. Its loop stamps writers, holds attempts to their blocks, and applies settlements in order.
 type log struct {
 	*loop.Loop
@@ -36,6 +38,7 @@ type log struct {
 	outputs    map[entry.Position][]byte // of the settlements
 
 	env        atomic.Pointer[evm.Env] // of the head
+	division   atomic.Pointer[protocol.Division]
 	watermark  atomic.Uint64
 	otherSlots sync.Map // of keys that no offer has
 }
@@ -43,6 +46,7 @@ type log struct {
 func newLog(l *load, hear func([]byte)) *log {
 	g := &log{Loop: loop.New(), load: l, hear: hear, began: loop.Now(), turnedDown: map[uint64]bool{}, claims: map[entry.Position]entry.Claims{}, outputs: map[entry.Position][]byte{}}
 	g.head.Position = 1
+	g.division.Store(&protocol.Division{Version: 1, Lanes: []string{named.Node}})
 	g.watermark.Store(1)
 	g.env.Store(&evm.Env{Time: startTime})
 	return g
@@ -72,7 +76,7 @@ func (g *log) witness(s *slot, cachedFor time.Duration) entry.Witness {
 
 func (g *log) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
 	wall := startTime*time.Second + loop.Now() - g.began
-	reply := &protocol.SubmitReply{WallMs: wall.Milliseconds(), Lane: protocol.Lane{Term: 1}, Seed: entry.MixSeed{1}}
+	reply := &protocol.SubmitReply{WallMs: wall.Milliseconds(), Lane: named, Seed: entry.MixSeed{1}}
 	for h := &g.head; time.Duration(h.Block)*entry.BlockInterval <= wall-startTime*time.Second; {
 		h.Block, h.Time = h.Block+1, uint64(wall/time.Second)
 		h.Ancestry = h.Ancestry.Next(h.Time, reply.Seed.Mix(h.Block))
@@ -85,7 +89,10 @@ func (g *log) apply(request *protocol.SubmitRequest) *protocol.SubmitReply {
 	g.hear(g.updates)
 	g.updates = nil
 	g.head.Seq++
-	reply.Head = g.head
+	if d := request.Proposed; d != nil && d.Version == g.division.Load().Version {
+		g.division.Store(&protocol.Division{Version: d.Version + 1, Lanes: []string{named.Node}, Shares: d.Shares})
+	}
+	reply.Head, reply.Division = g.head, g.division.Load()
 	return reply
 }
 

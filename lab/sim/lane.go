@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -15,7 +16,8 @@ import (
 type lane struct {
 	*predictor
 	loops     []*serialLoop
-	division  *serial.Division
+	joined    *serial.Node
+	member    *division.Member
 	finishing *loop
 	finisher  *finish.Finisher
 }
@@ -33,15 +35,15 @@ func newLane(p *predictor) *lane {
 	for range p.w.laneLoops {
 		o := new(serialLoop)
 		o.remote = remote{p, newLoop(p.node, func() time.Duration { return o.serial.Flush() })}
-		config := serial.Config{ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict, Penalty: p.w.penalty}
+		config := serial.Config{Name: p.name, ChainID: chainID, Cache: p.cache, Interprets: true, Mispredict: p.mispredict, Penalty: p.w.penalty}
 		if p.w.cores > 1 {
 			config.Workers = &laneWorkers{loop: o.loop, trains: make([]step.FIFO[laneTrain], p.w.cores)}
 		}
 		o.serial = serial.New(config, &o.loop.clock, o)
 		l.loops, lanes = append(l.loops, o), append(lanes, o.serial)
 	}
-	l.division, l.finishing = serial.Divide(lanes), newLoop(p.node, l.flushFinisher)
-	l.division.Restless = true
+	l.joined, l.finishing = serial.Join(lanes), newLoop(p.node, l.flushFinisher)
+	l.member = division.NewMember(division.Config{Name: p.name, Loops: len(lanes), Tally: &l.joined.Tally, Restless: true}, &l.finishing.clock, l)
 	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes, SpareCores: p.w.cores - 1}
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
 	p.every(inspectEvery, l.inspect)
@@ -51,7 +53,7 @@ func newLane(p *predictor) *lane {
 func (l *lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
 		l.finishing.later(func() {
-			for i, own := range l.division.Split(events) {
+			for i, own := range l.joined.Split(events) {
 				o := l.loops[i]
 				o.loop.post(func() {
 					o.loop.charge(time.Duration(len(own)) * eventTime)
@@ -60,7 +62,27 @@ func (l *lane) flushFinisher() time.Duration {
 			}
 		})
 	}
-	return l.finisher.Flush()
+	log := l.finisher.Log()
+	return min(l.member.Flush(log.Lane, log.Division), l.finisher.Flush())
+}
+
+func (l *lane) Loops() []protocol.LoopReport { return l.joined.Loops() }
+
+func (l *lane) Propose(d *protocol.Division) {
+	if d.IsMoving() {
+		l.w.mark("lane proposes a move", l, d.Shares)
+	}
+	l.finisher.Propose(d)
+}
+
+// Send may lose the census.
+func (l *lane) Send(name string, census *protocol.Census) {
+	to := l.w.predictorNamed(name)
+	l.finishing.later(func() {
+		if !l.w.chance(l.w.weather.errors) {
+			l.send(to.node, func() { to.lane.finishing.post(func() { to.lane.member.Hear(census) }) })
+		}
+	})
 }
 
 func (l *lane) hear(page []byte) {
@@ -74,7 +96,14 @@ func (l *lane) hear(page []byte) {
 func (l *lane) take(request *protocol.OfferRequest) {
 	offers := make([][]*serial.Offer, len(l.loops))
 	for i := range request.Offers {
-		offer, loop, err := l.division.Decode(&request.Offers[i])
+		offered := request.Offers[i]
+		if len(l.loops) > 1 && l.w.chance(0.125) { // as if its gateway had a wrong division
+			offered.Loop, offered.Division = uint8(l.w.rand.IntN(len(l.loops))), 0
+		}
+		if offered.Division != 0 && l.finisher.Log().Lane.Node != l.name && len(l.finisher.Log().Division.Shares) > 0 && l.gateway == nil {
+			l.w.mark("lane node that is not named has a share", l)
+		}
+		offer, loop, err := l.joined.Decode(&offered)
 		must(err)
 		offers[loop] = append(offers[loop], offer)
 		l.w.note("offer arrives", l, "from", request.Gateway, offer.Hash, "for loop", loop)

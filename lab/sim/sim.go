@@ -154,7 +154,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	for i := range 1 + w.rand.IntN(4) {
 		w.gateways = append(w.gateways, newGateway(w, i))
 	}
-	for i := range pick(w, []int{0, 0, 1, 2}) {
+	for i := range pick(w, []int{0, 1, 2, 3}) {
 		w.newPredictor(fmt.Sprint("lane-", i))
 	}
 	for range pick(w, []int{0, 1, 2, 2, 3, 3}) {

@@ -23,6 +23,7 @@ const (
 	watchEvery = watchAfter / 2
 	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
 	suspectAfter = 250 * time.Millisecond
+	deafAfter    = 600 * time.Millisecond
 	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
 	hungAfter = 500 * time.Millisecond
 	// CheckAfter is how long an outcome may take before its groups are checked on. One that answers only pings would otherwise go unnoticed.
@@ -67,11 +68,13 @@ type Fetcher struct {
 	groups    []*group
 	wanted    []*group // those with a fetch to send
 	suspected int
-	keys      map[uint64]asked // by tag: those that are being fetched, and prompt
-	code      map[common.Hash]*Fetch
-	sent      step.FIFO[*Fetch] // not yet answered or given up on, oldest first, or not yet seen to be
-	watchAt   time.Duration     // when the late ones are next looked at
-	loads     loads
+	// deafSince is 0 unless a fetch has been given up on since the last witness came.
+	deafSince, witnessedAt time.Duration
+	keys                   map[uint64]asked // by tag: those that are being fetched, and prompt
+	code                   map[common.Hash]*Fetch
+	sent                   step.FIFO[*Fetch] // not yet answered or given up on, oldest first, or not yet seen to be
+	watchAt                time.Duration     // when the late ones are next looked at
+	loads                  loads
 
 	// The clock stands still during a step, and a lane's step may take as long as a slow run. That must not pass for a group's silence.
 	// So a fetch is timed from the step after the one that sent it, and only up to the step before: later answers may not have been heard yet.
@@ -146,6 +149,11 @@ func (f *Fetcher) groupOf(address common.Address) *group {
 
 // Suspects reports whether any group is suspected to be down.
 func (f *Fetcher) Suspects() bool { return f.suspected > 0 }
+
+// HearsNoHost reports whether no witness at all has come for deafAfter, although some were asked for.
+func (f *Fetcher) HearsNoHost() bool {
+	return f.deafSince != 0 && f.clock.Now()-f.deafSince >= deafAfter
+}
 
 // IsSuspected reports whether a group is suspected to be down.
 func (f *Fetcher) IsSuspected(g entry.Group) bool {
@@ -305,6 +313,9 @@ func (f *Fetcher) watch() time.Duration {
 
 // giveUp ends the wait for a fetch. Its request stays open, and its answer shows that the group is back.
 func (f *Fetcher) giveUp(fetch *Fetch) {
+	if fetch.prompt && f.deafSince == 0 {
+		f.deafSince = max(fetch.sentAt, f.witnessedAt)
+	}
 	switch g := fetch.group; {
 	case !fetch.prompt: // ask something that needs no entry
 		f.CheckOn(fetch.wants[0].Key.Address)
@@ -326,6 +337,9 @@ func (f *Fetcher) reportHung(g *group, since time.Duration) {
 }
 
 func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
+	if witnesses != nil {
+		f.deafSince, f.witnessedAt = 0, f.clock.Now()
+	}
 	for i := range fetch.wants {
 		k, tag := &fetch.wants[i].Key, fetch.tags[i]
 		if f.keys[tag].fetch == fetch {

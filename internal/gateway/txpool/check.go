@@ -22,11 +22,16 @@ func (p *Pool) Check() error {
 		}
 	}
 	tickets := map[uint64]bool{}
-	for _, ticket := range p.lane.outbox.All() {
-		tickets[ticket] = true
+	for _, ticket := range p.lanes.moving {
+		tickets[ticket] = p.lanes.division.IsMoving()
 	}
-	for _, sent := range p.lane.sent.All() {
-		tickets[sent.ticket] = true
+	for _, l := range p.lanes.links {
+		for _, ticket := range l.outbox.All() {
+			tickets[ticket] = true
+		}
+		for _, sent := range l.sent.All() {
+			tickets[sent.ticket] = true
+		}
 	}
 
 	var oldest *job // so that the answer does not depend on the order of a map
@@ -57,7 +62,7 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 		return "listens to no write"
 	case (j.state == atLane) != (j.offer != nil):
 		return "should have an offer only while it is at the lane"
-	case j.state == atLane && (p.lane.offers[j.offer.Ticket] != j || !tickets[j.offer.Ticket]):
+	case j.state == atLane && (p.lanes.offers[j.offer.Ticket] != j || !tickets[j.offer.Ticket]):
 		return "has an offer that would never be sent again"
 	case j.state == awaitingNonce && !s.isWaiting:
 		return "has a sender that the log is not asked about"
@@ -99,7 +104,7 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lane.offers), stored: r.stored.total}
+	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lanes.offers), stored: r.stored.total}
 	kept.footprint = footprint{r.all.total, r.staying.total, r.spare.total, r.active.total, r.stranded}
 	for _, c := range r.clients {
 		kept.clientsFootprint.add(c.footprint)

@@ -104,7 +104,7 @@ func (p *Pool) checkOnParticipants() {
 // handle takes one of the finisher's events.
 func (p *Pool) handle(e *finish.Event) {
 	if e.Kind == finish.Heard {
-		p.followLane()
+		p.followLanes()
 		return
 	}
 	j := e.Attempt.Owner.(*job)
@@ -120,7 +120,7 @@ func (p *Pool) handle(e *finish.Event) {
 	if j.endRescue(); e.Outcome != nil {
 		p.learn(e.Attempt, e.Outcome)
 		if j.leftLaneAt != 0 && e.Place.Position <= j.lateUpTo && e.Outcome.Verdict != entry.Void && p.clock.Now()-j.leftLaneAt < silentAfter/2 { // the hosts had it, and the lane had not
-			p.missedOutcome()
+			p.missedOutcome(j.link)
 		}
 	}
 	own := j.prepared != nil

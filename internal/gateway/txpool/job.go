@@ -86,6 +86,7 @@ type job struct {
 	creditedAt    time.Duration
 	prepared      *draft            // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer         *protocol.Offered // while it is atLane, so that another lane can be sent it
+	link          *laneLink         // of its last offer
 	staysHere     bool              // that offer is for the gateway's own lane. See mayStayHere
 	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
 	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
@@ -193,7 +194,7 @@ func (p *Pool) setState(j *job, next state) {
 		j.settle(nil)
 	}
 	if next != atLane {
-		p.lane.dropOffer(j)
+		p.lanes.dropOffer(j)
 	}
 	if next.isWaiting() || next >= checking && next != atLane {
 		p.returnCredit(j)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/model/entry"
@@ -25,7 +23,7 @@ const (
 	bypassFor   = 2 * time.Second
 	// An offer is made again after reportWithin, since a report can be lost.
 	reportWithin = 2 * time.Second
-	// A lane that takes offers may still not do its work, if it has lost some of its links. The sequencers go on naming it. So when it
+	// A lane that takes offers may still not do its work, if it has lost some of its links. The sequencers still hear it. So when it
 	// has kept falling short for bypassAfter, the gateway uses its own for passFor. Cases count together if they are within shortfallLife.
 	passFor       = 8 * time.Second
 	shortfallLife = 2*reportWithin + bypassAfter
@@ -35,13 +33,23 @@ const (
 	absentBreak = time.Second
 )
 
-// A laneLink is what a gateway has sent to the lane.
-type laneLink struct {
-	named protocol.Lane // by the sequencers
-	node  string        // where offers go
+// lanes is what a gateway has offered. Each offer's ticket is in one link's outbox or sent, or else in moving.
+type lanes struct {
+	// These are the sequencers' word, as far as it has been acted on.
+	named    protocol.Lane
+	division *protocol.Division
 
 	lastTicket uint64
 	offers     map[uint64]*job // those atLane, by ticket
+	links      []*laneLink
+	moving     []uint64 // wait for the next division, since their families are moving
+}
+
+// A laneLink is what a gateway has sent to one lane.
+type laneLink struct {
+	lane string
+	node string // where its offers go: there, or to the gateway's own lane
+
 	outbox     step.FIFO[uint64]
 	sent       step.FIFO[sentOffer] // oldest first; some have been reported on
 	unanswered step.FIFO[*call]
@@ -70,8 +78,19 @@ type call struct {
 	over   bool
 }
 
-func (l *laneLink) init(seed uint64) {
-	l.lastTicket, l.offers, l.absences = seed, map[uint64]*job{}, map[entry.Group]absence{}
+func (all *lanes) init(seed uint64) {
+	all.lastTicket, all.offers, all.division = seed, map[uint64]*job{}, new(protocol.Division)
+}
+
+func (all *lanes) linkTo(lane string) *laneLink {
+	for _, l := range all.links {
+		if l.lane == lane {
+			return l
+		}
+	}
+	l := &laneLink{lane: lane, node: lane, absences: map[entry.Group]absence{}}
+	all.links = append(all.links, l)
+	return l
 }
 
 // offer hands a prepared job to the lane.
@@ -94,28 +113,69 @@ func (p *Pool) offer(j *job) {
 	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
 	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
 	j.noteSent()
-	p.lane.lastTicket = protocol.NextTicket(p.lane.lastTicket)
-	p.lane.addOffer(j, o, p.lane.lastTicket)
+	p.lanes.lastTicket = protocol.NextTicket(p.lanes.lastTicket)
+	p.lanes.addOffer(j, o, p.lanes.lastTicket)
 	p.setState(j, atLane)
 }
 
 // addOffer gives an offer a new ticket, so that no report on an earlier one counts.
-func (l *laneLink) addOffer(j *job, o *protocol.Offered, ticket uint64) {
-	l.dropOffer(j)
-	o.Ticket, j.offer, l.offers[ticket] = ticket, o, j
-	l.outbox.Push(o.Ticket)
+func (all *lanes) addOffer(j *job, o *protocol.Offered, ticket uint64) {
+	all.dropOffer(j)
+	o.Ticket, j.offer, all.offers[ticket] = ticket, o, j
+	all.route(ticket)
 }
 
-func (l *laneLink) dropOffer(j *job) {
+func (all *lanes) dropOffer(j *job) {
 	if j.offer != nil {
-		delete(l.offers, j.offer.Ticket)
+		delete(all.offers, j.offer.Ticket)
 		j.offer = nil
 	}
 }
 
+// route chooses the seat of an offer that has yet to be sent.
+func (all *lanes) route(ticket uint64) {
+	j := all.offers[ticket]
+	if j == nil {
+		return
+	}
+	share, version := all.division.ShareOf(protocol.FamilyOf(j.tx.Data), all.named), all.division.Version
+	if j.staysHere {
+		share, version = protocol.LaneShare{Seat: protocol.Seat{Node: all.named.Node}}, 0
+	} else if share.IsLight {
+		share.Seat, version = all.seatBefore(j, share.Seat), 0
+	}
+	j.link, j.offer.Loop, j.offer.Division = all.linkTo(share.Seat.Node), share.Seat.Loop, version
+	if share.IsMoving && !share.IsLight {
+		all.moving = append(all.moving, ticket)
+	} else {
+		j.link.outbox.Push(ticket)
+	}
+}
+
+// seatBefore returns the seat that has the nonce before a job's, or else the usual one. Any other would have to hear of that from the log.
+func (all *lanes) seatBefore(j *job, usual protocol.Seat) protocol.Seat {
+	for _, before := range j.sender.jobs.At(j.tx.Nonce - 1) {
+		if before.offer != nil && !before.staysHere && all.isInUse(before.link) {
+			return protocol.Seat{Node: before.link.lane, Loop: before.offer.Loop}
+		}
+	}
+	return usual
+}
+
+func (all *lanes) isInUse(l *laneLink) bool {
+	return l.lane == all.named.Node || slices.Contains(all.division.Lanes, l.lane)
+}
+
 func (p *Pool) flushOffers() time.Duration {
-	l, now := &p.lane, p.clock.Now()
-	for l.outbox.Len() > 0 {
+	due := step.Never
+	for _, l := range p.lanes.links {
+		due = min(due, p.flushLink(l))
+	}
+	return due
+}
+
+func (p *Pool) flushLink(l *laneLink) time.Duration {
+	for now := p.clock.Now(); l.outbox.Len() > 0; p.sendOffers(l) {
 		due := l.sentAt
 		if l.failingSince != 0 {
 			due += tickEvery
@@ -125,22 +185,21 @@ func (p *Pool) flushOffers() time.Duration {
 		if due > now {
 			return due
 		}
-		p.sendOffers()
 	}
 	return step.Never
 }
 
-func (p *Pool) sendOffers() {
-	l, now := &p.lane, p.clock.Now()
+func (p *Pool) sendOffers(l *laneLink) {
+	now := p.clock.Now()
 	request := &protocol.OfferRequest{Gateway: p.config.Name}
 	own := new(*request)
 	for size := 0; l.outbox.Len() > 0 && size < limits.PieceBytes; {
-		j := l.offers[l.outbox.Pop()]
+		j := p.lanes.offers[l.outbox.Pop()]
 		if j == nil {
 			continue
 		}
 		o := j.offer
-		o.AgeMicros, o.Next, o.Term = p.age(j).Microseconds(), j.sender.next, l.named.Term
+		o.AgeMicros, o.Next, o.Term = p.age(j).Microseconds(), j.sender.next, p.lanes.named.Term
 		to, node := request, l.node
 		if j.staysHere {
 			to, node = own, p.config.Name
@@ -163,7 +222,7 @@ func (p *Pool) sendOffers() {
 		switch {
 		case c.over:
 		case err != nil:
-			p.laneFailed(c.sentAt)
+			p.laneFailed(l, c.sentAt)
 		default:
 			c.over, l.failingSince = true, 0
 			for l.unanswered.Len() > 0 && l.unanswered.Peek().over {
@@ -173,37 +232,53 @@ func (p *Pool) sendOffers() {
 	})
 }
 
-// followLane acts on the sequencers' latest word.
-func (p *Pool) followLane() {
-	if l := &p.lane; l.named != p.log.Lane {
-		l.named, l.bypassUntil = p.log.Lane, 0
-		p.switchLane(l.named.Node)
+// followLanes acts on the sequencers' latest word. What a lane in use has been sent stays there: it returns those whose families have left.
+func (p *Pool) followLanes() {
+	all := &p.lanes
+	isNewTerm := all.named != p.log.Lane
+	if !isNewTerm && all.division.Version == p.log.Division.Version {
+		return
+	}
+	all.named, all.division = p.log.Lane, p.log.Division
+	links, unsent := all.links, all.moving
+	for _, l := range links {
+		unsent, l.outbox = append(unsent, l.outbox.All()...), step.FIFO[uint64]{}
+	}
+	isOver := func(l *laneLink) bool { return isNewTerm || !all.isInUse(l) }
+	all.links, all.moving = slices.DeleteFunc(slices.Clone(links), isOver), nil
+	for _, l := range links {
+		if isOver(l) {
+			p.recallAll(l)
+		}
+	}
+	for _, ticket := range unsent {
+		all.route(ticket)
 	}
 }
 
-func (p *Pool) switchLane(node string) {
-	l := &p.lane
-	l.node, l.failingSince, l.shortSince = node, 0, 0
+// pass has the gateway's own lane take a link's offers for a time. If another gateway does so too, the sequencers choose one lane for both.
+func (p *Pool) pass(l *laneLink, lasts time.Duration) {
+	l.node, l.bypassUntil, l.failingSince, l.shortSince = p.config.Name, p.clock.Now()+lasts, 0, 0
 	clear(l.absences)
-	p.recallAll()
+	p.recallAll(l)
+	p.finisher.Pass(l.lane)
 }
 
-func (p *Pool) laneFailed(since time.Duration) {
-	l, now := &p.lane, p.clock.Now()
+func (p *Pool) laneFailed(l *laneLink, since time.Duration) {
+	now := p.clock.Now()
 	if l.failingSince == 0 {
 		l.failingSince = since
 	}
 	if now-l.failingSince < bypassAfter || p.finisher.IsCongested() {
-		p.recallAll()
+		p.recallAll(l)
 		return
 	}
-	l.bypassUntil = now + bypassFor
-	p.switchLane(p.config.Name)
+	p.pass(l, bypassFor)
 }
 
 // fellShort notes that the lane has not done what this gateway can: report, or get an outcome from hosts.
-func (p *Pool) fellShort() {
-	l, now := &p.lane, p.clock.Now()
+func (p *Pool) fellShort(l *laneLink) {
+	now := p.clock.Now()
 	if l.shortSince == 0 || now-l.shortAt > shortfallLife {
 		l.shortSince = now
 	}
@@ -212,27 +287,29 @@ func (p *Pool) fellShort() {
 
 // missedOutcome is fellShort for an outcome that hosts had long before the lane. A lane that ends other attempts is only behind.
 // If the gateways all used their own lanes then, those would spoil each other's chains, and each would fall behind in turn.
-func (p *Pool) missedOutcome() {
-	if p.clock.Now()-p.lane.finishedAt >= reportWithin {
-		p.fellShort()
+func (p *Pool) missedOutcome(l *laneLink) {
+	if p.clock.Now()-l.finishedAt >= reportWithin {
+		p.fellShort(l)
 	}
 }
 
 // missedGroup is fellShort for a group that the lane does not hear.
-func (p *Pool) missedGroup(group entry.Group) {
-	l, now := &p.lane, p.clock.Now()
+func (p *Pool) missedGroup(l *laneLink, group entry.Group, hearsNoHost bool) {
+	now := p.clock.Now()
 	last, isKnown := l.absences[group]
 	if !isKnown || now-last.at > absentBreak {
 		last.since = now
 	}
 	if l.absences[group] = (absence{last.since, now}); now-last.since >= absentFor {
 		l.shortSince, l.shortAt = last.since, now
+	} else if hearsNoHost { // which has gone on for long enough already
+		l.shortSince, l.shortAt = now-bypassAfter, now
 	}
 }
 
 // checkGroup asks a group that the lane calls absent for a witness, as fresh as the lane needs.
-func (p *Pool) checkGroup(address common.Address) {
-	l, asked := &p.lane, p.clock.Now()
+func (p *Pool) checkGroup(l *laneLink, r *protocol.Returned) {
+	address, hearsNoHost, asked := r.Absent, r.HearsNoHost, p.clock.Now()
 	if _, isAbsent := p.fetcher.Absent(address); isAbsent || l.checksGroup {
 		return
 	}
@@ -240,26 +317,31 @@ func (p *Pool) checkGroup(address common.Address) {
 	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&entry.Key{Address: address, Kind: entry.Nonce}, p.log.Renew)}, func() {
 		l.checksGroup = false
 		if _, isAbsent := p.fetcher.Absent(address); !isAbsent && p.clock.Now()-asked < 2*p.log.Overdue() {
-			p.missedGroup(p.world.GroupOf(address))
+			p.missedGroup(l, p.world.GroupOf(address), hearsNoHost)
 		}
 	})
 }
 
-func (p *Pool) watchLane() {
-	l, now := &p.lane, p.clock.Now()
+func (p *Pool) watchLanes() {
+	for _, l := range p.lanes.links {
+		p.watchLink(l)
+	}
+}
+
+func (p *Pool) watchLink(l *laneLink) {
+	now := p.clock.Now()
 	switch {
 	case l.bypassUntil != 0 && now >= l.bypassUntil: // what its own lane has, that can finish
-		l.node, l.bypassUntil, l.shortSince = l.named.Node, 0, 0
+		l.node, l.bypassUntil, l.shortSince = l.lane, 0, 0
 		clear(l.absences)
 	case l.unanswered.Len() > 0 && now-l.unanswered.Peek().sentAt > max(silentAfter, 8*p.log.Overdue()) && !p.finisher.IsCongested():
-		p.laneFailed(l.unanswered.Peek().sentAt)
+		p.laneFailed(l, l.unanswered.Peek().sentAt)
 	case l.shortSince != 0 && l.shortAt-l.shortSince >= bypassAfter && l.node != p.config.Name:
-		l.bypassUntil = now + passFor
-		p.switchLane(p.config.Name)
+		p.pass(l, passFor)
 	}
-	for l.sent.Len() > 0 && (l.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
+	for l.sent.Len() > 0 && (p.lanes.offers[l.sent.Peek().ticket] == nil || now-l.sent.Peek().at > reportWithin) {
 		sent := l.sent.Pop()
-		j := l.offers[sent.ticket]
+		j := p.lanes.offers[sent.ticket]
 		if j == nil {
 			continue
 		}
@@ -267,7 +349,7 @@ func (p *Pool) watchLane() {
 			p.counts.Reoffered++
 		}
 		if l.reportedAt < sent.at && sent.to == l.node { // an offer that is repeated is reported on at once
-			p.fellShort()
+			p.fellShort(l)
 		}
 		if j.sender.hasPassed(j) && j.offer.Next > j.tx.Nonce { // it may have been in the log for all that time, so its hosts are asked
 			j.noteUnanswered()
@@ -281,15 +363,14 @@ func (p *Pool) watchLane() {
 	}
 }
 
-func (p *Pool) recallAll() {
-	l := &p.lane
+func (p *Pool) recallAll(l *laneLink) {
 	for l.unanswered.Len() > 0 {
 		l.unanswered.Pop().over = true
 	}
 	later := slices.Clone(l.outbox.All())
 	l.outbox = step.FIFO[uint64]{}
 	for l.sent.Len() > 0 {
-		if j := l.offers[l.sent.Pop().ticket]; j != nil {
+		if j := p.lanes.offers[l.sent.Pop().ticket]; j != nil {
 			p.recall(j)
 		}
 	}
@@ -301,36 +382,31 @@ func (p *Pool) recallAll() {
 // recall gives up on an offer, which may yet run. It is made again: a lane that has it goes on with it, and any other returns it if the log has its nonce.
 func (p *Pool) recall(j *job) {
 	j.noteUnanswered()
-	p.lane.addOffer(j, j.offer, protocol.RepeatTicket(j.offer.Ticket))
+	p.lanes.addOffer(j, j.offer, protocol.RepeatTicket(j.offer.Ticket))
 }
 
 // Report takes a lane's news.
 func (p *Pool) Report(report *protocol.ReportRequest) {
-	l := &p.lane
-	before := l.reportedAt
-	l.reportedAt = p.clock.Now()
-	jobOf := func(ticket uint64) *job {
-		j := l.offers[ticket]
-		if j != nil && j.staysHere { // so this report says nothing of the named lane
-			l.reportedAt = before
+	for _, l := range p.lanes.links {
+		if l.node == report.Lane {
+			l.reportedAt = p.clock.Now()
 		}
-		return j
 	}
 	for _, taken := range report.Taken {
-		if j := jobOf(taken.Ticket); j != nil {
+		if j := p.lanes.offers[taken.Ticket]; j != nil {
 			p.taken(j, micros(taken.WaitMicros))
 		}
 	}
 	for i := range report.Finished {
-		if j := jobOf(report.Finished[i].Ticket); j != nil {
+		if j := p.lanes.offers[report.Finished[i].Ticket]; j != nil {
 			if !j.staysHere {
-				l.finishedAt = p.clock.Now()
+				j.link.finishedAt = p.clock.Now()
 			}
 			p.finished(j, &report.Finished[i])
 		}
 	}
 	for i := range report.Returned {
-		if j := jobOf(report.Returned[i].Ticket); j != nil {
+		if j := p.lanes.offers[report.Returned[i].Ticket]; j != nil {
 			p.returned(j, &report.Returned[i])
 		}
 	}
@@ -391,7 +467,7 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		j.noteNeeds(r.Needs)
 		p.tryAgain(j)
 	case protocol.GroupAbsent:
-		p.checkGroup(r.Absent)
+		p.checkGroup(j.link, r)
 		p.rest(j, forLaneGroup)
 	case protocol.AuthorityHeld:
 		p.rest(j, forAuthority)

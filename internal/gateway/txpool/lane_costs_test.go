@@ -66,7 +66,6 @@ func TestHeavyCallsAmongLightOnesAreNotVoid(t *testing.T) {
 
 // Gateways that each turn to their own lane spoil each other's chains.
 func TestOneLaneTakesOverFromOneThatHearsNoHost(t *testing.T) {
-	known.Bug(t, 503).FailsWith("that is more than")
 	n := startHot(t, setup{gateways: 3})
 	stop := n.stream(5*ms, hot, nil)
 	n.pass(time.Second)

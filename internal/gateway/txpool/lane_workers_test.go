@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -28,8 +29,10 @@ type timedWorker struct {
 
 // restartWith gives the lane a new loop with so many workers. It must have no jobs.
 func (l *lane) restartWith(workers int) {
-	config := serial.Config{ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Penalty: l.penalty, Workers: &timedWorkers{l, make([]timedWorker, workers)}}
+	config := serial.Config{Name: l.name, ChainID: cluster.DevChainID, Cache: l.cache, Interprets: true, Penalty: l.penalty, Workers: &timedWorkers{l, make([]timedWorker, workers)}}
 	l.Lane = serial.New(config, &l.clock, l)
+	l.loops = serial.Join([]*serial.Lane{l.Lane})
+	l.member = division.NewMember(division.Config{Name: l.name, Loops: 1, Tally: &l.loops.Tally}, &l.finishing.clock, l)
 }
 
 func (w *timedWorkers) Count() int { return len(w.all) }

@@ -133,7 +133,7 @@ func TestALaneIsPassedForAnOldAttemptButNotForARecentRetry(t *testing.T) {
 			n := startHot(t, setup{})
 			g := n.gateways[0]
 			n.lane.takesOffersAfter, n.lane.losesReports = placedAfter, true
-			n.repeat(100*ms, func() { g.Report(new(protocol.ReportRequest)) }) // as on other transactions
+			n.repeat(100*ms, func() { g.Report(&protocol.ReportRequest{Lane: n.lane.name}) }) // as on other transactions
 			var all []*submission
 			for range 2 {
 				a := n.newAccount()
@@ -189,7 +189,7 @@ func TestALaneIsNotPassedAgainForWhatTheGatewaysOwnHasFailedAt(t *testing.T) {
 
 	n.pass(returnsAt - 3700*ms - n.now)
 	g.losesReports = true
-	n.repeat(100*ms, func() { g.Report(new(protocol.ReportRequest)) }) // as on other transactions
+	n.repeat(100*ms, func() { g.Report(&protocol.ReportRequest{Lane: g.name}) }) // as on other transactions
 	first := g.take(n.newAccount().call(0, hot, nil))
 	n.pass(time.Second)
 	g.take(n.newAccount().call(0, hot, nil)).runs(5 * time.Second)
@@ -210,7 +210,7 @@ func TestALaneIsNotPassedForSuspectingOneGroupAfterAnother(t *testing.T) {
 	n.lane.takesOffersAfter = time.Hour // the test answers in its place
 	g.onOffer = func(o *protocol.Offered) {
 		absent := [...]common.Address{nearPool, farPool}[min(n.now/(1200*ms), 1)]
-		report := &protocol.ReportRequest{Returned: []protocol.Returned{{Ticket: o.Ticket, Reason: protocol.GroupAbsent, Absent: absent}}}
+		report := &protocol.ReportRequest{Lane: n.lane.name, Returned: []protocol.Returned{{Ticket: o.Ticket, Reason: protocol.GroupAbsent, Absent: absent}}}
 		g.answer(reports, func() { g.Report(report) })
 	}
 	n.pass(200*ms - n.now)

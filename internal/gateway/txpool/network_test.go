@@ -103,6 +103,7 @@ type message struct {
 type setup struct {
 	gateways   int           // 1 unless it says otherwise
 	areShards  bool          // the gateways are the shards of one. Their caches give the same tags
+	moreLanes  int           // lane nodes, besides the first
 	noLaneNode bool          // so the sequencers name a gateway's own lane
 	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
 	logTakes   time.Duration // longer than usual to answer a submission
@@ -128,6 +129,9 @@ func startAlone(t *testing.T, s setup) *network {
 	}
 	if !s.noLaneNode {
 		n.lane = n.newNode("lane", 0).startLane(true)
+	}
+	for i := range s.moreLanes {
+		n.newNode(fmt.Sprint("lane-", i+1), 100+i).startLane(true)
 	}
 	for i := range max(s.gateways, 1) {
 		number := i + 1

@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -426,7 +427,7 @@ func (g *gateway) Work(tasks []*txpool.Task, done func()) {
 }
 
 func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(error)) {
-	to := g.n.lanes[slices.IndexFunc(g.n.lanes, func(l *lane) bool { return l.name == name })]
+	to := g.n.laneNamed(name)
 	g.n.story.offered(g.name, name, request)
 	for i := 0; g.onOffer != nil && i < len(request.Offers); i++ {
 		g.onOffer(&request.Offers[i])
@@ -438,7 +439,7 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 		}
 		var decoded []*serial.Offer
 		for i := range request.Offers {
-			offer, err := to.Decode(&request.Offers[i])
+			offer, _, err := to.loops.Decode(&request.Offers[i])
 			if err != nil {
 				g.n.Fatal(err)
 			}
@@ -554,6 +555,8 @@ func (s latestState) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
 type lane struct {
 	*serial.Lane
 	loop
+	loops     *serial.Node // of only that one
+	member    *division.Member
 	finisher  *finish.Finisher
 	finishing loop
 	penalty   int // as in serial.Config
@@ -599,7 +602,21 @@ func (l *lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
 		l.post(func() { l.Handle(events) })
 	}
-	return l.finisher.Flush()
+	log := l.finisher.Log()
+	return min(l.member.Flush(log.Lane, log.Division), l.finisher.Flush())
+}
+
+func (l *lane) Loops() []protocol.LoopReport { return l.loops.Loops() }
+
+func (l *lane) Propose(d *protocol.Division) { l.finisher.Propose(d) }
+
+func (l *lane) Send(name string, census *protocol.Census) {
+	to := l.n.laneNamed(name)
+	l.n.send(hop, to.isStopped, func() { to.member.Hear(census) })
+}
+
+func (n *network) laneNamed(name string) *lane {
+	return n.lanes[slices.IndexFunc(n.lanes, func(l *lane) bool { return l.name == name })]
 }
 
 func (l *lane) Submit(attempts []*finish.Attempt) {

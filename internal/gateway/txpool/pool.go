@@ -184,7 +184,7 @@ type Pool struct {
 	waking    waking
 	lags      lags
 	windows   map[windowKey]*window
-	lane      laneLink
+	lanes     lanes
 	rescues   rescues
 	originals originals
 	inboxes   inboxes
@@ -206,7 +206,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.senders.byTag = map[uint64]*sender{}
 	p.inboxes.byTag = map[uint64]*stored{}
 	p.writes.byTag = map[uint64]*write{}
-	p.lane.init(config.Seed)
+	p.lanes.init(config.Seed)
 	return p
 }
 
@@ -226,7 +226,7 @@ func (p *Pool) Flush() time.Duration {
 		p.retryParked()
 		p.watchLags()
 		p.probeWaitingSenders()
-		p.watchLane()
+		p.watchLanes()
 		p.checkOnParticipants()
 		p.tellBacklog()
 	}

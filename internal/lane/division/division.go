@@ -79,7 +79,7 @@ func (m *Member) Flush(named protocol.Lane, d *protocol.Division) time.Duration 
 	}
 
 	every := planEvery
-	if m.config.Tally.hasCalls() || d.IsMoving() {
+	if m.config.Tally.hasCalls() || d.IsMoving() || m.planner != nil && m.planner.hasCalls() {
 		every = censusEvery
 	}
 	if now < m.sentAt+every {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"weft.dev/weft/internal/model/protocol"
@@ -41,6 +42,7 @@ type families struct {
 	senders  [recentPlaces]recent
 
 	calls, plans uint32
+	random       *rand.Rand
 }
 
 type family struct {
@@ -49,7 +51,7 @@ type family struct {
 	// These fade. calls leaves out the light ones.
 	calls, light, load float64
 
-	share protocol.Share // in the plan at hand
+	share protocol.LaneShare // in the plan at hand
 	// After a move it stays until that plan, but for joining its clan. It stays longer after each of its moves.
 	staysUntil, moves uint32
 }
@@ -75,7 +77,7 @@ type clan struct {
 }
 
 func newFamilies() *families {
-	return &families{byID: map[protocol.Family]*family{}, meetings: map[link]float64{}, loose: map[uint32]uint32{}}
+	return &families{byID: map[protocol.Family]*family{}, meetings: map[link]float64{}, loose: map[uint32]uint32{}, random: rand.New(rand.NewPCG(0, 0))}
 }
 
 // open returns nil if there are too many.
@@ -93,15 +95,24 @@ func (all *families) open(id protocol.Family) *family {
 	return f
 }
 
-func (all *families) hear(census *protocol.Census) {
-	for _, contract := range census.Loose[:min(len(census.Loose), mostLoose)] {
-		all.loose[contract] = all.plans
+// hear empties censuses of about the same time, one of each node. It takes their calls as if those had come
+// evenly mixed. One node's after another's, families in different nodes would hardly ever meet.
+func (all *families) hear(censuses []*protocol.Census) {
+	most := 0
+	for _, census := range censuses {
+		most = max(most, len(census.Calls))
+		for _, contract := range census.Loose {
+			all.loose[contract] = all.plans
+		}
 	}
-	keys := census.Keys
-	for _, call := range census.Calls {
-		n := min(int(call.Keys), len(keys))
-		all.note(call, keys[:n])
-		keys = keys[n:]
+	for left := most; left > 0; left-- {
+		for _, census := range censuses {
+			if n := len(census.Calls); n > 0 && all.random.IntN(left) < n {
+				keys := min(int(census.Calls[0].Keys), len(census.Keys))
+				all.note(census.Calls[0], census.Keys[:keys])
+				census.Calls, census.Keys = census.Calls[1:], census.Keys[keys:]
+			}
+		}
 	}
 }
 

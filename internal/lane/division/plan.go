@@ -31,8 +31,8 @@ type planner struct {
 	restless  bool
 	families  *families
 	nodes     map[string]*node
+	heard     []*protocol.Census // since the last step: all of each node's, joined
 	plannedAt time.Duration
-	seen      uint64 // the Version of the last division whose families it has opened
 	move      move
 }
 
@@ -83,12 +83,23 @@ func (p *planner) hear(census *protocol.Census, now time.Duration) {
 		n.loops[i].LoopReport = report
 		n.loops[i].strain.sum += int(report.Strain)
 	}
-	p.families.hear(census)
+	if i := slices.IndexFunc(p.heard, func(c *protocol.Census) bool { return c.Lane == census.Lane }); i < 0 {
+		p.heard = append(p.heard, new(*census))
+	} else {
+		c := p.heard[i]
+		c.Calls, c.Keys, c.Loose = append(c.Calls, census.Calls...), append(c.Keys, census.Keys...), append(c.Loose, census.Loose...)
+	}
+}
+
+func (p *planner) hasCalls() bool {
+	return slices.ContainsFunc(p.heard, func(c *protocol.Census) bool { return len(c.Calls) > 0 })
 }
 
 // next returns the division to propose, or nil.
 func (p *planner) next(d *protocol.Division, now time.Duration) *protocol.Division {
-	var shares []protocol.Share
+	p.families.hear(p.heard)
+	p.heard = nil
+	var shares []protocol.LaneShare
 	switch {
 	case d.IsMoving() && p.isMoveOver(d, now):
 		shares = slices.Clone(d.Shares)
@@ -127,7 +138,7 @@ func (p *planner) isMoveOver(d *protocol.Division, now time.Duration) bool {
 }
 
 // plan keeps linked families together, and then relieves the busy nodes, and within each node the strained loops.
-func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.Share {
+func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.LaneShare {
 	p.adopt(d)
 	clans := p.families.clans()
 	for _, c := range clans {
@@ -163,12 +174,11 @@ func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.Share
 
 // adopt gives each family its share in a division. Those that an earlier planner listed are kept until they have faded.
 func (p *planner) adopt(d *protocol.Division) {
-	for _, share := range d.Shares {
-		if p.seen == 0 {
+	if p.families.plans == 0 {
+		for _, share := range d.Shares {
 			p.families.note(protocol.Call{Family: share.Family, IsLight: share.IsLight}, nil)
 		}
 	}
-	p.seen = d.Version
 	for _, f := range p.families.byID {
 		isLight := f.isLight()
 		f.share = d.ShareOf(f.id, p.named)
@@ -229,7 +239,7 @@ func idlest(places []place) *place {
 }
 
 // shares lists the plan at hand, and begins its move. A family that has faded has no attempts, and just drops out.
-func (p *planner) shares(d *protocol.Division) (shares []protocol.Share) {
+func (p *planner) shares(d *protocol.Division) (shares []protocol.LaneShare) {
 	isDivided := false
 	for _, f := range p.families.byNumber {
 		if f == nil {
@@ -249,6 +259,6 @@ func (p *planner) shares(d *protocol.Division) (shares []protocol.Share) {
 	if !isDivided {
 		return nil
 	}
-	slices.SortFunc(shares, func(a, b protocol.Share) int { return cmp.Compare(a.Family, b.Family) })
+	slices.SortFunc(shares, func(a, b protocol.LaneShare) int { return cmp.Compare(a.Family, b.Family) })
 	return shares
 }

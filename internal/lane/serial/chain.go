@@ -346,7 +346,8 @@ func (l *Lane) giveBackForGroup(j *job, address common.Address) {
 	}
 	l.giveBack(j, protocol.GroupAbsent, nil)
 	returned := j.gateway.report.Returned
-	returned[len(returned)-1].Absent = address
+	last := &returned[len(returned)-1]
+	last.Absent, last.HearsNoHost = address, l.fetcher.HearsNoHost()
 }
 
 // loadPages has a page fetched of each contract in which a job still meets new slots after several rounds.

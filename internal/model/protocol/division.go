@@ -8,7 +8,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple Division Share Seat Census LoopReport Call
+//msgp:tuple Division LaneShare Seat Census LoopReport Call
 
 // ReportCensus gives the named lane what it needs to divide the calls. It is not sent again.
 var ReportCensus = rpc.Define[Census, None](160, "ReportCensus", lane)
@@ -36,8 +36,8 @@ type Seat struct {
 	Loop uint8
 }
 
-// A Share gives a family to a seat.
-type Share struct {
+// A LaneShare gives a family to a seat.
+type LaneShare struct {
 	Family Family
 	Seat   Seat
 	// IsLight means that its calls write no key that a prediction follows. So any seat can take them, and they stay with their sender's other calls.
@@ -50,23 +50,23 @@ type Share struct {
 //
 // It never changes once it has been sent.
 type Division struct {
-	Version uint64   // the Seq of the batch that made it, or 0 before any
-	Lanes   []string // the lane nodes that may have shares, in order
-	Shares  []Share  // in the order of their families
+	Version uint64      // the Seq of the batch that made it, or 0 before any
+	Lanes   []string    // the lane nodes that may have shares, in order
+	Shares  []LaneShare // in the order of their families
 }
 
 // ShareOf returns a family's share. One that is not listed belongs to the first loop of the named lane.
-func (d *Division) ShareOf(family Family, named Lane) Share {
-	i, isListed := slices.BinarySearchFunc(d.Shares, family, func(s Share, f Family) int { return cmp.Compare(s.Family, f) })
+func (d *Division) ShareOf(family Family, named Lane) LaneShare {
+	i, isListed := slices.BinarySearchFunc(d.Shares, family, func(s LaneShare, f Family) int { return cmp.Compare(s.Family, f) })
 	if isListed {
 		return d.Shares[i]
 	}
-	return Share{Family: family, Seat: Seat{Node: named.Node}}
+	return LaneShare{Family: family, Seat: Seat{Node: named.Node}}
 }
 
 // IsMoving reports whether any family is.
 func (d *Division) IsMoving() bool {
-	return slices.ContainsFunc(d.Shares, func(s Share) bool { return s.IsMoving })
+	return slices.ContainsFunc(d.Shares, func(s LaneShare) bool { return s.IsMoving })
 }
 
 // A Census is what one lane node has been offered since its last.
@@ -93,5 +93,5 @@ type Call struct {
 	Sender  uint32 // a hash
 	Load    uint16 // about the µs that it costs its node
 	Keys    uint16 // how many of the census's are its own
-	IsLight bool   // see Share
+	IsLight bool   // see LaneShare
 }

@@ -148,13 +148,14 @@ const (
 
 // Returned says that the lane will make no further attempt at an offer.
 type Returned struct {
-	Ticket    uint64
-	Reason    Reason
-	Replaces  entry.Position // its last void attempt, if any
-	Ambiguous bool           // a submission of it went unanswered, and may yet be applied
-	Code      []CodeRef      // for CodeMissing
-	Needs     Addition       // for NotAdmitted
-	Absent    common.Address // for GroupAbsent: one of that group's
+	Ticket      uint64
+	Reason      Reason
+	Replaces    entry.Position // its last void attempt, if any
+	Ambiguous   bool           // a submission of it went unanswered, and may yet be applied
+	Code        []CodeRef      // for CodeMissing
+	Needs       Addition       // for NotAdmitted
+	Absent      common.Address // for GroupAbsent: one of that group's
+	HearsNoHost bool           // likewise: no other group has lately answered the lane either
 	// Outlasted counts its reservations that were too short. It comes back with the next offer, or a
 	// transaction that is returned now and then would never get a long one.
 	Outlasted uint8

@@ -3767,7 +3767,7 @@ func (z *Division) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Shares) >= int(zb0003) {
 		z.Shares = (z.Shares)[:zb0003]
 	} else {
-		z.Shares = make([]Share, zb0003)
+		z.Shares = make([]LaneShare, zb0003)
 	}
 	for za0002 := range z.Shares {
 		bts, err = z.Shares[za0002].UnmarshalMsg(bts)
@@ -8872,6 +8872,82 @@ func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneHealth) Msgsize() (s int) {
 	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LaneShare) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Family))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Seat.Node)
+	o = msgp.AppendUint8(o, z.Seat.Loop)
+	o = msgp.AppendBool(o, z.IsLight)
+	o = msgp.AppendBool(o, z.IsMoving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaneShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		z.Family = Family(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Seat.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Node")
+		return
+	}
+	z.Seat.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Loop")
+		return
+	}
+	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsLight")
+		return
+	}
+	z.IsMoving, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsMoving")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaneShare) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.StringPrefixSize + len(z.Seat.Node) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -16927,8 +17003,8 @@ func (z ResultSum) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendUint8(o, uint8(z.Reason))
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
@@ -16946,6 +17022,7 @@ func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Needs.StateBytes)
 	o = msgp.AppendBool(o, z.Needs.Deploys)
 	o = msgp.AppendBytes(o, (z.Absent)[:])
+	o = msgp.AppendBool(o, z.HearsNoHost)
 	o = msgp.AppendUint8(o, z.Outlasted)
 	return
 }
@@ -16958,8 +17035,8 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -17033,6 +17110,11 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Absent")
 		return
 	}
+	z.HearsNoHost, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HearsNoHost")
+		return
+	}
 	z.Outlasted, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Outlasted")
@@ -17048,7 +17130,7 @@ func (z *Returned) Msgsize() (s int) {
 	for za0001 := range z.Code {
 		s += z.Code[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint8Size
+	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -19185,82 +19267,6 @@ func (z *SettlementsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettlementsRequest) Msgsize() (s int) {
 	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint32(o, uint32(z.Family))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Seat.Node)
-	o = msgp.AppendUint8(o, z.Seat.Loop)
-	o = msgp.AppendBool(o, z.IsLight)
-	o = msgp.AppendBool(o, z.IsMoving)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Family")
-			return
-		}
-		z.Family = Family(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.Seat.Node, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat", "Node")
-		return
-	}
-	z.Seat.Loop, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seat", "Loop")
-		return
-	}
-	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLight")
-		return
-	}
-	z.IsMoving, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsMoving")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Share) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.StringPrefixSize + len(z.Seat.Node) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -26,7 +26,7 @@ func (m *Machine) takeProposal(from string, proposed *protocol.Division) {
 }
 
 // setDivision may give two divisions of one batch the same version. Only the last is ever sent.
-func (m *Machine) setDivision(lanes []string, shares []protocol.Share) {
+func (m *Machine) setDivision(lanes []string, shares []protocol.LaneShare) {
 	m.division = &protocol.Division{Version: m.head.Seq, Lanes: lanes, Shares: shares}
 }
 
@@ -47,7 +47,7 @@ func (m *Machine) reviseDivision(requests []*protocol.SubmitRequest, isNewTerm b
 	if !isNewTerm && slices.Equal(lanes, old.Lanes) {
 		return
 	}
-	var shares []protocol.Share
+	var shares []protocol.LaneShare
 	for _, share := range old.Shares {
 		if slices.Contains(lanes, share.Seat.Node) {
 			share.IsMoving = share.IsMoving && !isNewTerm // only the lane that began a move can end it
