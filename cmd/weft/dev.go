@@ -79,7 +79,7 @@ func shapeFlags(cmd *cobra.Command, shape *cluster.Shape) {
 	flags.IntVar(&shape.Sequencers, "sequencers", shape.Sequencers, "sequencers")
 	flags.IntVar(&shape.Relays, "relays", shape.Relays, "relays, besides the one in each sequencer")
 	flags.IntVar(&shape.Gateways, "gateways", shape.Gateways, "gateways")
-	flags.IntVar(&shape.Lanes, "lanes", shape.Lanes, "lanes, which predict the transactions of hot keys; without one, a gateway does that too")
+	flags.IntVar(&shape.Lanes, "lanes", shape.Lanes, "lanes, which share the predictions of transactions on hot keys; without one, a gateway does that too")
 	flags.IntVar(&shape.Forerunners, "forerunners", shape.Forerunners, "forerunners, which run every entry ahead of its settlement; with fewer than two, other nodes do that too")
 	flags.IntVar(&shape.History, "history", shape.History, "history nodes, which keep blocks, receipts and logs from the genesis on")
 }

@@ -20,17 +20,31 @@ func (l *Lane) status() (status serial.Status) {
 	return status
 }
 
+// families counts those that this node has, unless it is named.
+func (l *Lane) families() (n int) {
+	l.finishing.Await(func() {
+		log := l.finisher.Log()
+		for _, share := range log.Division.Shares {
+			if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
+				n++
+			}
+		}
+	})
+	return n
+}
+
 // counts are the totals of all a lane's loops.
 type counts struct {
 	serial.Counts
 	finisher finish.Counts
+	moves    uint64
 }
 
 func (l *Lane) counts() (c counts) {
 	for _, p := range l.loops {
 		p.Await(func() { c.Add(p.serial.Counts) })
 	}
-	l.finishing.Await(func() { c.finisher = l.finisher.Counts })
+	l.finishing.Await(func() { c.finisher, c.moves = l.finisher.Counts, l.member.Moves })
 	return c
 }
 
@@ -59,7 +73,7 @@ func (l *Lane) export() {
 			busiest = max(busiest, busy[i].read(p.Loop))
 		}
 		health.Lane = &protocol.LaneHealth{
-			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, BusyPermille: busiest,
+			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, Families: l.families(), BusyPermille: busiest,
 			Queued: s.Queued, SetAside: s.SetAside, Unfinished: s.Unfinished, QueuedMs: s.QueuedFor.Milliseconds(),
 		}
 	})
@@ -100,6 +114,7 @@ func (l *Lane) export() {
 	counter("holds", "Times that the lane served one transaction alone.", func(c counts) uint64 { return c.Holds })
 	counter("scouts", "Runs that waited for each witness, to find the keys of a long list.", func(c counts) uint64 { return c.Scouts })
 	counter("reservations", "Times that it kept the keys of one saved transaction still.", func(c counts) uint64 { return c.Reservations })
+	counter("moves", "Moves of a family of calls to another lane or loop that this node has proposed.", func(c counts) uint64 { return c.moves })
 	counter("turned_down", "Attempts that got no position.", func(c counts) uint64 { return c.TurnedDown })
 	counter("late", "Predictions that missed their block.", func(c counts) uint64 { return c.Late })
 	counter("voids", "Attempts that turned out void.", func(c counts) uint64 { return c.Voids })
@@ -111,12 +126,13 @@ func (l *Lane) export() {
 	gauge := func(name, help string, value func(serial.Status) int) {
 		l.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_lane_" + name, Help: help}, func() float64 { return float64(value(l.status())) })
 	}
-	gauge("named", "1 if the sequencers have named this lane, and 0 if it stands by.", func(s serial.Status) int {
+	gauge("named", "1 if the sequencers have named this lane, and otherwise 0.", func(s serial.Status) int {
 		if s.Lane.Node == l.env.Self.Name {
 			return 1
 		}
 		return 0
 	})
+	gauge("families", "Families of calls that this lane predicts in place of the named one.", func(serial.Status) int { return l.families() })
 	gauge("queued", "Transactions that wait for the lane's core.", func(s serial.Status) int { return s.Queued })
 	gauge("set_aside", "Transactions that wait for an earlier nonce, witnesses or code.", func(s serial.Status) int { return s.SetAside })
 	gauge("unfinished", "Attempts that have no final outcome yet.", func(s serial.Status) int { return s.Unfinished })

@@ -44,6 +44,8 @@ type Config struct {
 // A Member is one lane node's part in dividing the calls. It is a step function: its driver calls Flush after each
 // reply of the sequencers and each Hear, and again no later than the time that Flush returns.
 type Member struct {
+	Moves uint64 // of families, that it has proposed
+
 	config  Config
 	clock   *step.Clock
 	world   World
@@ -93,6 +95,11 @@ func (m *Member) Flush(named protocol.Lane, d *protocol.Division) time.Duration 
 	}
 	m.planner.hear(census, now)
 	if proposed := m.planner.next(d, now); proposed != nil {
+		for _, share := range proposed.Shares {
+			if share.IsMoving {
+				m.Moves++
+			}
+		}
 		m.world.Propose(proposed)
 	}
 	return now + every

@@ -8772,13 +8772,16 @@ func (z Lane) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Named"
-	o = append(o, 0x87, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x64)
+	o = append(o, 0x88, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Named)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
+	// string "Families"
+	o = append(o, 0xa8, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x69, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.Families)
 	// string "BusyPermille"
 	o = append(o, 0xac, 0x42, 0x75, 0x73, 0x79, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x6c, 0x6c, 0x65)
 	o = msgp.AppendInt(o, z.BusyPermille)
@@ -8827,6 +8830,12 @@ func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Term")
 				return
 			}
+		case "Families":
+			z.Families, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Families")
+				return
+			}
 		case "BusyPermille":
 			z.BusyPermille, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -8871,7 +8880,7 @@ func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneHealth) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
+	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 9 + msgp.IntSize + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
 	return
 }
 
@@ -21497,15 +21506,6 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Lane.Node)
 	o = msgp.AppendUint64(o, z.Lane.Term)
-	if z.Division == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Division.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Division")
-			return
-		}
-	}
 	o = msgp.AppendBytes(o, (z.Seed)[:])
 	o, err = z.Admissions.MarshalMsg(o)
 	if err != nil {
@@ -21534,6 +21534,15 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Cursor.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+	}
+	if z.Division == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Division.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
 			return
 		}
 	}
@@ -21590,22 +21599,6 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Lane", "Term")
 		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Division = nil
-	} else {
-		if z.Division == nil {
-			z.Division = new(Division)
-		}
-		bts, err = z.Division.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Division")
-			return
-		}
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
 	if err != nil {
@@ -21705,19 +21698,29 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Division = nil
+	} else {
+		if z.Division == nil {
+			z.Division = new(Division)
+		}
+		bts, err = z.Division.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubmitReply) Msgsize() (s int) {
-	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size
-	if z.Division == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Division.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Admissions.Msgsize()
+	s = 1 + z.Head.Msgsize() + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Lane.Node) + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Admissions.Msgsize()
 	if z.Move == nil {
 		s += msgp.NilSize
 	} else {
@@ -21732,6 +21735,11 @@ func (z *SubmitReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Cursor.Msgsize()
+	}
+	if z.Division == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Division.Msgsize()
 	}
 	return
 }

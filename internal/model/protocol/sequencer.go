@@ -183,12 +183,12 @@ type SubmitReply struct {
 	WallMs     int64          // the leader's clock, which decides when the next block begins
 	Floor      entry.Position // a witness from before this is Stale
 	Lane       Lane
-	Division   *Division     // nil if the request has named the one in force
 	Seed       entry.MixSeed // for predictions. So only gateways and lanes may get this reply
 	Admissions Admissions
 	Move       *MoveReply
 	Team       *TeamChanged
 	Cursor     *FilterCursor
+	Division   *Division // nil if the request has named the one in force
 }
 
 // A Status is the sequencer's answer to a submission.

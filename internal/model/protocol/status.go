@@ -88,8 +88,9 @@ const HeldUpAfter = 5 * time.Second
 
 // A LaneHealth is a lane's account of its work.
 type LaneHealth struct {
-	Named        bool   // the sequencers have named it, so gateways send to it; otherwise it stands by
+	Named        bool   // the sequencers have named it, so it has all calls that the Division gives to no other
 	Term         uint64 // under which it was named
+	Families     int    // that the Division gives it, unless it is named. With none, it stands by
 	BusyPermille int    // how much of the recent time its loop has worked
 	Queued       int    // transactions that wait for their run
 	SetAside     int    // transactions that can't run yet, such as those with an early nonce

@@ -79,6 +79,11 @@ novel                  2
 			t.Errorf("got\n%s\nwant\n%s", &text, want)
 		}
 	}
+	s.replies["lane-1"].Lane.Families = 4
+	var shared strings.Builder
+	if (&Report{Lanes: s.lanes()}).printLanes(&shared); !strings.Contains(shared.String(), "lane-1\tshares 4 of the functions") {
+		t.Errorf("a lane with a share is shown as:\n%s", &shared)
+	}
 	if r.ForLanes != 37 {
 		t.Errorf("%d wait for lanes, want 37", r.ForLanes)
 	}

@@ -15,7 +15,8 @@ type Lane struct {
 	InGateway  bool    `json:"inGateway,omitempty"`
 	Named      bool    `json:"named"`
 	Term       uint64  `json:"term"`
-	Busy       float64 `json:"busy"` // the share of its time, from 0 to 1
+	Families   int     `json:"families,omitempty"` // of calls, unless it is named
+	Busy       float64 `json:"busy"`               // the share of its time, from 0 to 1
 	Queued     int     `json:"queued"`
 	QueuedMs   int64   `json:"queuedMs"`
 	SetAside   int     `json:"setAside"`
@@ -58,7 +59,7 @@ func (s *survey) lanes() (lanes []Lane) {
 			continue
 		}
 		lanes = append(lanes, Lane{
-			Node: member.Name, InGateway: inGateway, Named: lane.Named, Term: lane.Term, Busy: float64(lane.BusyPermille) / 1000,
+			Node: member.Name, InGateway: inGateway, Named: lane.Named, Term: lane.Term, Families: lane.Families, Busy: float64(lane.BusyPermille) / 1000,
 			Queued: lane.Queued, QueuedMs: lane.QueuedMs, SetAside: lane.SetAside, Unfinished: lane.Unfinished,
 		})
 	}
@@ -91,6 +92,8 @@ func (r *Report) printLanes(table io.Writer) {
 		state := "standby"
 		if lane.Named {
 			state = fmt.Sprint("named, term ", lane.Term)
+		} else if lane.Families > 0 {
+			state = fmt.Sprint("shares ", lane.Families, " of the functions")
 		}
 		fmt.Fprintf(table, "%s\t%s\t%.0f%%\t%d (%d ms)\t%d\t%d\n", lane.Node, state, 100*lane.Busy, lane.Queued, lane.QueuedMs, lane.SetAside, lane.Unfinished)
 	}

@@ -75,12 +75,17 @@ func TestGoldenLogs(t *testing.T) {
 	}
 }
 
-// encodeAsThen returns a reply as the release of its rules sent it. Before the log was packed, admissions were a list of tuples.
+// encodeAsThen returns a reply as the release of its rules sent it. Before the log was packed, admissions were a list of tuples, and there was no Division.
 func encodeAsThen(t *testing.T, reply protocol.SubmitReply) []byte {
 	encoded := packing.AppendMessage(nil, &reply)
 	if reply.Head.Rules.Has(compat.PackedLog) {
 		return encoded
 	}
+	if reply.Division != nil {
+		t.Fatalf("rules %d have made a division", reply.Head.Rules)
+	}
+	encoded[0]-- // the number of fields
+	encoded = encoded[:len(encoded)-msgp.NilSize]
 	const fieldsBefore = 5
 	_, from, err := msgp.ReadArrayHeaderBytes(encoded)
 	for i := 0; i < fieldsBefore && err == nil; i++ {

@@ -106,8 +106,8 @@ function showWaiting({groups, waits, backlog}) {
 
 function showLanes(lanes) {
   fill('lanes', lanes.length === 0 ? note('No lane is named.') : lanes.flatMap(lane => [
-    row(lane.node, dim(lane.named ? `term ${lane.term}` : 'standby'), bar(lane.busy, lane.busy >= 0.9 ? 'degraded' : 'ok'), el('span.count', {}, `${number(100 * lane.busy)}%`)),
-    lane.named && note(`${number(lane.queued)} queued (${number(lane.queuedMs)} ms), ${number(lane.setAside)} set aside, ${number(lane.unfinished)} unfinished`),
+    row(lane.node, dim(lane.named ? `term ${lane.term}` : lane.families ? `shares ${number(lane.families)} of the functions` : 'standby'), bar(lane.busy, lane.busy >= 0.9 ? 'degraded' : 'ok'), el('span.count', {}, `${number(100 * lane.busy)}%`)),
+    (lane.named || lane.families > 0) && note(`${number(lane.queued)} queued (${number(lane.queuedMs)} ms), ${number(lane.setAside)} set aside, ${number(lane.unfinished)} unfinished`),
   ]));
 }
 
