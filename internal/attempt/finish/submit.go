@@ -76,6 +76,9 @@ func (f *Finisher) Propose(d *protocol.Division) {
 	f.sendWithin(0)
 }
 
+// Refresh has the sequencers' latest word asked for soon.
+func (f *Finisher) Refresh() { f.sendWithin(settleWithin) }
+
 // Pass tells the sequencers that this gateway uses its own lane in place of another.
 func (f *Finisher) Pass(lane string) {
 	if !slices.Contains(f.next.Passed, lane) {

@@ -167,6 +167,9 @@ func (all *lanes) isInUse(l *laneLink) bool {
 }
 
 func (p *Pool) flushOffers() time.Duration {
+	if len(p.lanes.moving) > 0 { // a gateway with nothing to submit hears the sequencers only ten times a second
+		p.finisher.Refresh()
+	}
 	due := step.Never
 	for _, l := range p.lanes.links {
 		due = min(due, p.flushLink(l))
@@ -479,7 +482,8 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 		p.refuse(j, protocol.RefuseFull())
 	case protocol.KeysMove:
 		p.refuse(j, &protocol.Refusal{Message: "the keys that this transaction uses keep changing: try again later", Retry: true})
-	default:
+	default: // the lane may know of a newer division
+		p.finisher.Refresh()
 		p.rest(j, forBusyLane)
 	}
 }

@@ -43,6 +43,7 @@ func startDrops(t *testing.T) *sharing {
 func startSharing(t *testing.T) *sharing {
 	n := startDrops(t)
 	n.until("each drop has a lane", 3*time.Second, n.isDivided)
+	n.pass(200 * ms)
 	return n
 }
 
