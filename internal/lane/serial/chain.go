@@ -370,6 +370,7 @@ func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 		fetches = append(fetches, f)
 	}
 	if _, down := l.fetcher.Absent(code.Address); isLate || down && fetches != nil {
+		l.fetcher.CheckOn(code.Address) // only witnesses show whether the lane hears any host
 		l.giveBackForGroup(j, code.Address)
 	} else {
 		l.awaitOrRetry(j, fetches)
