@@ -70,6 +70,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [One kind of admission](one-kind-of-admission.md), and why an overload carried nothing.
 - [Work that an overload adds](work-that-overload-adds.md), and [the cost of the pool's loops](the-pools-loops.md).
 - [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
+- [Several lanes](several-lanes.md): one division for nodes and loops, which the named lane plans and the sequencers name.
 - [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
 - [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
 - [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.

@@ -469,7 +469,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [502](bug-502-code-was-asked-of-only-one-relay.md) | Code was asked of only the first relay | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 | [501](bug-501-a-call-fetched-codes-one-by-one.md) | A call ran again for each code that its gateway lacked | fixed |
-| [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | open |
+| [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | `go test ./internal/gateway/txpool -run HearsNoHost` |
 | [504](bug-504-work-left-to-slow-hosts.md) | Nothing bounds the light work that one client leaves to slow hosts | open |
 | [505](bug-505-a-heavy-call-races-the-lane.md) | A heavy call of a busy contract races the lane | open |
 | [516](bug-516-code-fills-a-narrow-line.md) | On a narrow line, a gateway fetches code many times over | open |
@@ -504,7 +504,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
 | [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep others' calls off the short path, and in one loop | a [known issue](../docs/known-issues.md) |
 | [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
-| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/serial -run ComeTogether` |
+| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/division -run ComeTogether` |
 | [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
 | [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
 | [379](bug-379-an-unsettled-entry-waits.md) | A replica that nobody asks holds an unsettled entry for over a second | a [known issue](../docs/known-issues.md) |

@@ -18,7 +18,7 @@ The lane does two things. It *predicts* claims on the right state, and it *finis
 | What does the map do with the short path's writes? | A contract in credit is *loose*. A changed value there repairs nothing, and orders nothing | Zipf users' balances would spoil a prediction with every payment |
 | What holds it back? | A pace for each written key, by the measured time of its runs, with a fair queue behind it. And 8,192 unfinished attempts at most | The finisher runs entries in the log's order, so a backlog there is unfair |
 
-**Several loops** ([division.go](../internal/lane/serial/division.go)). Users' balances had merged all protocols into one component. Loose keys no longer do, so `peak` falls apart into its protocols.
+**Several loops** (now part of [several lanes](several-lanes.md)). Users' balances had merged all protocols into one component. Loose keys no longer do, so `peak` falls apart into its protocols.
 A lane node has up to four whole serial lanes, with one finisher. To each other they are like lanes on two nodes, which was always safe. Calls are grouped by selector, and groups that meet on a key that is not loose, or share a busy sender, stay together.
 All begin in one loop. A group moves only after that loop has had a backlog for 750 ms, and its new offers wait until the old loop has finished its last. On `peak` the groups were exactly the protocols.
 

@@ -136,6 +136,18 @@ func TestALaneThatFailsLosesItsShareAndDelaysNoOther(t *testing.T) {
 	}
 }
 
+// It has yet to fetch the drop's code, so it needs no witness.
+func TestALaneThatHearsNoHostLosesItsFirstShare(t *testing.T) {
+	n := startDrops(t)
+	n.laneNamed("lane-1").holdQuestions[others] = true
+	n.until("each drop has a lane", 3*time.Second, n.isDivided)
+	n.pass(3 * time.Second)
+	for _, stop := range n.stops {
+		_, longest := stop()
+		atMost(n.network, "the longest wait", longest, time.Second)
+	}
+}
+
 func TestALightCallFollowsItsSendersNonceBeforeToAnotherLane(t *testing.T) {
 	n := startSharing(t)
 	for _, stop := range n.stops {

@@ -368,9 +368,9 @@ func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 	f, isLate := l.fetcher.WantCodeSoon(code)
 	if f != nil {
 		fetches = append(fetches, f)
+		l.fetcher.CheckOn(code.Address) // only witnesses show whether the lane hears any host
 	}
 	if _, down := l.fetcher.Absent(code.Address); isLate || down && fetches != nil {
-		l.fetcher.CheckOn(code.Address) // only witnesses show whether the lane hears any host
 		l.giveBackForGroup(j, code.Address)
 	} else {
 		l.awaitOrRetry(j, fetches)
