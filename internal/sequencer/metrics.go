@@ -24,7 +24,7 @@ type metrics struct {
 	leader, term, position, snapshotBytes      prometheus.Gauge
 	pledged                                    prometheus.Gauge
 	leaderChanges, proposals, voids, snapshots prometheus.Counter
-	proposedBytes, spared                      prometheus.Counter
+	proposedBytes                              prometheus.Counter
 	admissions                                 map[protocol.Status]prometheus.Counter
 	sync, commit                               prometheus.Histogram
 	ledTerm                                    uint64 // the last in which a leader was seen
@@ -51,7 +51,6 @@ func newMetrics(env *node.Env) *metrics {
 		proposals:     counter("proposals_total", "Records proposed as leader."),
 		proposedBytes: counter("proposed_bytes_total", "Their bytes, as compressed."),
 		voids:         counter("voids_total", "Attempts settled as void."),
-		spared:        counter("spared_suspects_total", "Objections to an outvoted node that was not stopped, because the network needs it."),
 		snapshots:     counter("snapshots_total", "Snapshots taken."),
 		sync:          histogram("sync_seconds", "Time to make records durable."),
 		commit:        histogram("commit_seconds", "Time from a proposal to its replies."),
@@ -95,4 +94,11 @@ func (m *metrics) noteBatch(batch *entry.PackedBatch, replies []*protocol.Submit
 			}
 		}
 	}
+}
+
+func (s *sequencer) reportTable() {
+	s.Env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_sequencer_table_bytes", Help: "The size of the table of nonces and code on disk."},
+		func() float64 { _, bytes := s.table.Size(); return float64(bytes) })
+	s.Env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_sequencer_table_runs", Help: "The files of that table. Merging keeps them to about ten."},
+		func() float64 { runs, _ := s.table.Size(); return float64(runs) })
 }

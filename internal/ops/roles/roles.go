@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
 // Gateways and lanes serve second runs by themselves, with the code that they have anyway.
@@ -37,7 +38,7 @@ var byName = map[cluster.Role]node.Role{
 
 // Gateways, lanes and forerunners store nothing but their labels.
 var inspectors = map[cluster.Role]func(*node.Env) error{
-	cluster.Sequencer: sequencer.Inspect,
+	cluster.Sequencer: raftstore.Inspect,
 	cluster.Relay:     relay.Inspect,
 	cluster.History:   history.Inspect,
 	cluster.Host:      host.Inspect,
