@@ -2,6 +2,8 @@
 package rerun
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -33,7 +35,8 @@ func Answer(x *execute.Executor, codes cache.Codes, request *protocol.RerunReque
 		}
 		switch o := x.Run(work, message, library); {
 		case o != nil:
-			run.State, run.Sum, gas = protocol.RunDone, x.Sum(work, o), gas+o.GasUsed
+			run.State, run.Sum = protocol.RunDone, x.Sum(work, o)
+			gas += min(o.GasUsed, cmp.Or(work.Entry.GasClaim, o.GasUsed)) // one that halts is charged for gas that it never ran
 			if wanted.Detail == protocol.WithOutcome {
 				run.Outcome = o.AppendRun(nil)
 				bytes += len(run.Outcome)
