@@ -24,3 +24,13 @@ A family stays for 2 s after its first move, and twice as long after each furthe
 - **A new lane does not know what is loose,** so two of them would be joined by the stablecoin. A contract now counts as loose if any lane says so.
 
 ## Measured
+
+On the fake clock, with three drops of 200 mints a second each, three gateways and three lanes:
+
+| | Longest wait of that lane's drop | Of the others | Voids |
+|---|---|---|---|
+| The drops move to a lane each | 16 ms | 16 ms | 0 |
+| A lane is killed or paused, whether it is named or not | 317 ms | 22 ms | 0 |
+| A lane hears no host | 904 ms | 22 ms | 1 to 5 |
+
+The scenario `shared-lanes` passed on four cores, with a longest wait of 1.3 s. An earlier run, on cores that other tests used too, broke L3 with waits of 3.3 s that had begun before the first fault, and S8 once.
