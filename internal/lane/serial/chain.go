@@ -368,7 +368,11 @@ func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 	f, isLate := l.fetcher.WantCodeSoon(code)
 	if f != nil {
 		fetches = append(fetches, f)
-		l.fetcher.CheckOn(code.Address) // only witnesses show whether the lane hears any host
+		l.clock.After(l.log.Overdue(), func() { // only witnesses show whether the lane hears any host
+			if !f.Over {
+				l.fetcher.CheckOn(code.Address)
+			}
+		})
 	}
 	if _, down := l.fetcher.Absent(code.Address); isLate || down && fetches != nil {
 		l.giveBackForGroup(j, code.Address)
