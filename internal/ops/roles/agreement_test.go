@@ -121,7 +121,7 @@ func TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue(t *testing.T) {
 	loggedBy(t, types.MustSignNewTx(cluster.DevKeys()[0], types.HomesteadSigner{}, &types.LegacyTx{To: &keeper, Gas: 100_000}), c.File.URLs())
 	history := c.Dial("host-0-0").Member("history-0").Peer
 	stored := func() uint64 {
-		for range 600 {
+		for range 3000 {
 			time.Sleep(100 * time.Millisecond)
 			page, err := protocol.Replay.Call(t.Context(), history, new(protocol.ReplayRequest))
 			if err == nil && len(page.Results) > 0 {

@@ -24,7 +24,7 @@ type Log struct {
 	Tenure    uint64 // of the next batches
 	// Avoid, if set, names the contracts that get no new entries.
 	Avoid func(common.Address) bool
-	// HasDigests gives each settlement one, as if its source had run the entry.
+	// HasDigests gives each settlement one, as if two runs had agreed on it.
 	HasDigests bool
 
 	Batches  []*entry.Batch
@@ -64,7 +64,7 @@ func (l *Log) Grow(n int) *entry.Batch {
 			verdict := []entry.Verdict{entry.Void, entry.Reverted, entry.Committed}[min(l.random.IntN(12), 2)]
 			note := entry.Settlement{Position: e.Position, Sender: e.Sender, Nonce: e.Nonce, Verdict: verdict, GasUsed: uint64(e.Position)}
 			if l.HasDigests {
-				note.Digest = ^uint64(e.Position)
+				note.Digest, note.Second = ^uint64(e.Position), 1
 			}
 			request.Settled = append(request.Settled, note)
 		}
