@@ -27,7 +27,7 @@ scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 600
 go run ./lab/forestage -last 490000 -prefix "taskset -c 0-7" play peak.log
 ```
 
-The figures are from a quiet EPYC machine with 32 virtual cores, in four sessions with a new log each. Each cell has the least and the most of three runs, in thousands of tx/s.
+The figures are from a quiet EPYC machine with 32 virtual cores, in three sessions with a new log each. Each cell has the least and the most of three runs, in thousands of tx/s.
 **The machine drifts by about 10% within a session,** so only the order within a round says much. In every run that ended, all 400,000 or 490,000 runs equalled their settlements.
 
 | Session | Build | Eight cores | Sixteen |
@@ -60,3 +60,19 @@ Sixteen cores gave no more than eight, so something serial was the limit.
 The one gain that repeated was packing off the chain's core, which is about 4 µs for a swap, and gave 10%. So the pool's link took about 40 µs, and not 17. We should have timed it first.
 On four busy cores a swap's run took 22 µs, and **its worker then waited 38 to 46 µs for the graph's lock.** A Go mutex puts its waiter to sleep, and that then waits for a core that no worker yields.
 Spinning took the wait to 2 to 10 µs. Looking writers up outside the lock took it to 1 to 5.
+Those four cores were shared with other work, and the rate there did not rise: 64,000 tx/s before, and 45,000 to 64,000 after.
+
+## Where it stands
+
+**The goal of 160,000 tx/s on eight cores is not shown.** The best run was 148,000. Paced at 160,000 in session 3, it fell 16,000 entries behind within a second, and so met their settlements. The two changes to the lock came later, and no quiet machine has measured them.
+At 45 µs an entry, eight cores end at 178,000 even without a chain. About 58% of that is the EVM, of which signatures are 12 points; decoding is 7%, packing 6%, sockets 6% and the loop 5%.
+
+Next, measure the lock's changes. Then try again without rehearsals, without using entries again, and with one core decoding, and delete each that still gains nothing.
+
+**Other workloads.** We recorded 10,000 entries each of `hot-pool`, `market`, `entry-point`, `order-books`, `nft-drops`, `dynamic`, `busy-sender`, `factory` and `wallets`, and played the last 9,000. Every run equalled its settlement.
+While those networks ran, on four busy cores, their own forerunners skipped no entry, and found 0.03 to 5% settled before their turn.
+
+## A fault on the way
+
+A relay answers after a second even if it has no batch. The driver then went on from the log's end, which the core took for a gap. So an election of over a second made all forerunners drop their runs at once.
+It now keeps its place unless the log has gone back. `TestAForerunnerKeepsItsRunsWhileTheLogStandsStill` shows it.
