@@ -45,6 +45,7 @@ type writer struct {
 	blocks uint64                // in a segment, at most
 	wanted *atomic.Uint64        // a block after which the draft is sealed at once
 
+	askOthers    func(context.Context, *entry.Work) // or nil
 	keepUnsealed func(context.Context, *running)
 	mayGive      func(block uint64) string // names another node that may have it
 }
@@ -88,6 +89,7 @@ func (h *historian) newWriter(after uint64) *writer {
 func (h *historian) writeFrom(ctx context.Context, r *running, first uint64) error {
 	env, c := h.env, h.catalog
 	w := h.newWriter(c.Before(first).LastBlock)
+	w.askOthers = h.askOthers
 	end := new(segment.Block)
 	if w.last > 0 {
 		var err error
@@ -155,6 +157,9 @@ func (w *writer) add(ctx context.Context, b *block, behind float64) error {
 	if err := w.checkBlock(ctx, ran); err != nil {
 		w.metrics.contradictions.Inc()
 		w.log.Error("history contradicts the log", "error", err)
+		if ran.contradicted != nil && w.askOthers != nil {
+			w.askOthers(ctx, ran.contradicted)
+		}
 		if b.Number < w.droppedBefore { // the operator has given it up, so that sealing can go on
 			return nil
 		}

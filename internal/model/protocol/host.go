@@ -45,8 +45,6 @@ var (
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 	// Scrub has a host read its whole store anew. It answers at once, and the caller repeats it with the last reply until that is Whole.
 	Scrub = rpc.Define[ScrubState, ScrubState](185, "Scrub", operator)
-	// Checked says how far a second node has confirmed the stored results after a position.
-	Checked = rpc.Define[StockRequest, CheckedReply](79, "Checked", host)
 )
 
 // A Want asks for a version of a key that is no older than After.
@@ -302,11 +300,6 @@ type StockRequest struct {
 	At entry.Position
 }
 
-// A CheckedReply names the end of a stretch of confirmed results.
-type CheckedReply struct {
-	Through entry.Position
-}
-
 // A StockReply says what a replica could give to another.
 type StockReply struct {
 	Oldest, Stored entry.Position
@@ -344,11 +337,11 @@ func SumOf(r *Record, payer uint16, digest uint64) uint64 {
 }
 
 // IsInLog reports whether the sum is that of an element of a batch's Entries, and of its settlement, which may be nil.
-// It never is if the settlement tells of no run by its source, or if the entry has moves, which no digest covers.
+// It never is unless the settlement IsAgreed. Nor is it if the entry has moves, which no digest covers.
 func (s ResultSum) IsInLog(b *entry.PackedBatch, i int, settlement entry.PackedSettlement) bool {
 	e := b.Entries[i]
 	note, err := settlement.UnpackNote()
-	if err != nil || note.Digest == 0 || note.Answerer != 0 || e.HasMoves() {
+	if err != nil || !note.IsAgreed() || e.HasMoves() {
 		return false
 	}
 	record := Record{Position: e.Position(), Block: b.Header.Block, BlockHash: b.Header.Ancestry.Hash(), Time: b.Header.Time, Hash: e.Hash()}
