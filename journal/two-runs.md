@@ -5,7 +5,23 @@ At a thousand machines, one that computes wrongly is to be expected. This page i
 
 ## Who makes the second run
 
-MEASUREMENTS
+`peak` on one machine with 32 cores: 8 groups, 2 gateways, a lane and `--rtt 2ms`, from a cold start. Every receipt was checked, and right. Each cell has two alternating runs, of 5 s or, when saturated, of 200,000 transactions.
+
+| The two runs | 2,000 tx/s: p50, ms | p99 | 12,000 tx/s: p50 | p99 | CPU, µs | Saturated, tx/s | CPU |
+|---|---|---|---|---|---|---|---|
+| Only one, and no forerunner | 14.8; 12.8 | 58; 48 | 25.5; 17.8 | 69; 46 | 1,561; 1,486 | 25,177; 30,634 | 951; 830 |
+| The finisher's, and another gateway's (the fallback) | 16.5; 15.4 | 53; 51 | 24.7; 20.9 | 56; 47 | 1,672; 1,599 | 27,080; 28,574 | 921; 897 |
+| **The finisher's, and one of three forerunners'** | 16.8; 16.2 | 58; 94 | 22.6; 21.6 | 51; 48 | 1,808; 1,802 | 24,625; 25,541 | 1,033; 1,007 |
+| Two of three forerunners', and none at the finisher | 17.2; 17.3 | 58; 70 | 22.1; 23.1 | 54; 50 | 1,789; 1,820 | 23,731; 25,142 | 1,011; 998 |
+| The finisher's, and one of two forerunners that other nodes carry | 16.6 | 53 | 21.7 | 52 | 1,686 | 26,579 | 918 |
+
+Other tenants took the machine's cores from the end of the second round on, so there are two rounds and not three, and one of the last row. What ran after that says nothing of the designs:
+at 12,000 tx/s the first four rows had a p50 of 313, 1,159, 142 and 23 ms, and the last row 245. Nothing was measured on separate machines, or with 400 groups.
+
+- **A second run adds 2.0 and 3.4 ms at p50** at the low rate, of which the round trip is 2. The aim was under 3, and one round of two missed it. At 12,000 tx/s the two rounds differ by more than that. No effect on p99 shows.
+- **To leave both runs to forerunners gains nothing.** It was 0.4 and 1.1 ms slower at the low rate, and took the same CPU: the finisher saves a run, but must ask all three, and unpack and hash an outcome.
+  It also stops a lane's chain whenever two forerunners are late, and falls back one link at a time. So the finisher keeps its run. [The patch](patches/both-runs-at-forerunners.patch) has the other way, with the script and the switch for all five rows.
+- **On one machine the fallback is the cheapest,** since it makes one more run where three forerunners make three. It is the fallback all the same. Forerunners find the inputs for themselves, a frozen one costs no hedge, and only they let a chain cross finishers without waiting for settlements. These loads use none of that.
 
 ## Decisions
 
@@ -35,6 +51,8 @@ MEASUREMENTS
 | The longest wait of 300 racing authorizations | 656 ms | 1,005 | 655 |
 | Offers to an overloaded lane | 8,728 | 10,354 | 8,854 |
 
+- **Sixteen bits were too few to tell a wrong prediction.** One second run in 65,536 that was made on wrongly predicted inputs passed for one on the real inputs, and its sound node was blamed. The pool's long tests met that twice.
+  The finisher now compares all bits for that. The sixteen only decide about a run that has lost, and then some node has computed wrongly.
 - **A settlement named two nodes of one machine,** when a third run had brought the outcome. The simulation's new check found that.
 - The changed seeds found [bug 564](bug-564-an-aim-that-doubled.md).
 
@@ -52,5 +70,5 @@ Finishers no longer settle on a host's word, or leave calls of new code to hosts
 
 ## What stays open
 - A release that is wrong everywhere, and bytes that go bad in memory after the check. Without forerunners that includes the finisher's copy of an agreed input, since the second runner is given it. Hosts find that afterwards, as before.
-- Witnesses, reads, `eth_getTransactionReceipt` and the outcome of an entry that relays have pruned rest on what hosts have stored.
+- The outcome of an entry that relays have pruned rests on what hosts have stored, as witnesses and reads do.
 - The second run of a heavy entry is charged to no client. It has a quarter of a node's cores at most.

@@ -145,8 +145,13 @@ func (p *Panel) Anticipate(c *Case) {
 }
 
 // WasMisled reports whether a rerun may have been asked for on other inputs than those of the first run, given its Sum. The caller then opens another case.
-func (c *Case) WasMisled(sum uint64) bool {
-	return c.anticipated != 0 && (sum == 0 || !entry.HaveSameWork(c.anticipated, sum))
+// It compares all bits. A rerun of other inputs that passed for one of the same would have a healthy node put in quarantine.
+func (p *Panel) WasMisled(c *Case, sum uint64) bool {
+	if c.anticipated == 0 || sum == 0 {
+		return c.anticipated != 0
+	}
+	work := p.caller.Work(c)
+	return p.summer.Sum(&work, new(entry.Outcome)) != c.anticipated
 }
 
 // Begin says that the caller has all its inputs. It gives the first run, unless that has no Sum.

@@ -50,7 +50,7 @@ func (a *Attempt) canAnticipate() bool {
 
 // hold takes an attempt that is done and has all its inputs, with its first run if it has had one.
 func (f *Finisher) hold(a *Attempt, first agreement.Run) {
-	if a.search.WasMisled(first.Sum) {
+	if f.panel.WasMisled(a.search, first.Sum) {
 		a.search.Void()
 		f.openCase(a, a.search.Detail)
 	}
