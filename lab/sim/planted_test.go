@@ -68,7 +68,7 @@ var planted = []struct {
 	{"a lane's cell is never dropped", "the lane of", edits{{laneLoop + "chain.go", "l.chain.release(a.uses)", ""}}},
 	{"a lane's repair passes no output on", "the lane of", edits{{laneLoop + "repair.go", "l.chain.passOnWrites(a)", ""}}},
 	{"a worker's run always stands", "the lane of", edits{{laneLoop + "strand.go", "stands := p.stands()", "stands := true"}}},
-	{"credit that returns wakes nobody", "holds credit", edits{{pool + "window.go", "grant(next, w)\n\t\tp.wake(next)", "grant(next, w)"}}},
+	{"credit that returns wakes nobody", "holds credit", edits{{pool + "window.go", "p.grantCredit(next, w)\n\t\tp.wake(next)", "p.grantCredit(next, w)"}}},
 	{"the leader keeps counting what a restarted follower once acknowledged", "which it knows only", edits{
 		{"sequencer/consensus/recovery.go", "if f, ok := n.follower(peer); ok {", "if f, ok := n.follower(peer); ok && false {"}}},
 }

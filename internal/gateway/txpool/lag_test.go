@@ -156,6 +156,8 @@ func TestHostsThatGetTheLogLateHoldNothingBack(t *testing.T) {
 	atMost(n, "the longest wait", longest, promptly)
 }
 
+var quietElsewhere = addressIn(1, "quiet")
+
 // A hostsLoad sends calls of quiet through four gateways, to hosts that run a thousand a second.
 type hostsLoad struct {
 	*network
@@ -164,7 +166,7 @@ type hostsLoad struct {
 
 func startHostsLoad(t *testing.T, perSecond map[string]int) *hostsLoad {
 	code := program.New().Push(1).Op(vm.CALLER, vm.SSTORE)
-	o := &hostsLoad{start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{quiet: {Code: code.Bytes()}}}), map[string][]*submission{}}
+	o := &hostsLoad{start(t, setup{gateways: 4, contracts: map[common.Address]cluster.Account{quiet: {Code: code.Bytes()}, quietElsewhere: {Code: code.Bytes()}}}), map[string][]*submission{}}
 	o.hostsNeed, o.vouchAhead = ms, true
 	for _, client := range slices.Sorted(maps.Keys(perSecond)) {
 		began := o.now
@@ -250,4 +252,17 @@ func TestTwoSlowReplicasHoldWorkBack(t *testing.T) {
 	o.watch(4 * time.Second)
 	_, most, _ := o.watch(2 * time.Second)
 	atMost(o.network, "entries in a quarter of a second, of which the slow replicas run 125", most, 140)
+}
+
+// The other calls are the same client's. Some come from accounts of the slow group, and are their first, so that group has to run them too.
+func TestCallsOfOtherGroupsPassALoadThatIsHeldBack(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"client": 1500})
+	o.keepsUp = func(g entry.Group) bool { return g != 0 }
+	o.watch(3 * time.Second)
+	var others []*submission
+	for range 100 {
+		others = append(others, o.gateways[0].takeFrom("client", o.newAccount().call(0, quietElsewhere, nil)))
+		o.pass(20 * ms)
+	}
+	atMost(o.network, "the longest wait", longestOf(others), promptly)
 }

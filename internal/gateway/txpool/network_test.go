@@ -80,6 +80,7 @@ type network struct {
 	hostsJump       entry.Position // unless it is 0, they report their progress in steps of so many entries
 	// slowReplicas of each group's three need twice hostsNeed. The first is the one that gateways prefer.
 	slowReplicas int
+	keepsUp      func(entry.Group) bool // if set, such groups report no lag
 	// vouchAhead has hosts that lag give witnesses up to a key's first writer that they have yet to run, as real ones do.
 	vouchAhead bool
 	// fetchesLeaveLate has a lane's fetches leave only once the runs of their step are over, as real ones do.

@@ -516,7 +516,7 @@ func (g *gateway) Progress(group entry.Group, replica int, done func(*protocol.P
 		if max(replica, 0) < n.slowReplicas {
 			reached = n.slowWatermark()
 		}
-		if int(reached) == len(n.log) {
+		if int(reached) == len(n.log) || n.keepsUp != nil && n.keepsUp(group) {
 			reached = entry.Forever
 		} else if n.hostsJump != 0 {
 			reached -= reached % n.hostsJump
