@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type host struct {
 	outbox  *runner.Outbox
 	runner  *host // the group's, as this host sees it
 	referee *referee
+
+	runnerReached entry.Position // the runner's progress, by its last page
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -127,7 +130,7 @@ func (h *host) execute(t *schedule.Task) {
 		})
 	}, t, h.library)
 	core := &h.cores[slices.Index(h.cores[:], slices.Min(h.cores[:]))]
-	*core = max(*core, w.now) + time.Duration(o.GasUsed)*min(w.gasTime, slowestHostGas)
+	*core = max(*core, w.now) + time.Duration(o.GasUsed)*cmp.Or(w.hostGasTime, min(w.gasTime, slowestHostGas))
 	h.spend(*core - w.now + w.between(0, ms/2)) // so that entries finish out of order
 	for _, code := range o.Code {
 		h.code[crypto.Keccak256Hash(code)] = code

@@ -145,7 +145,7 @@ func (l *lane) inspect() {
 
 // checkEmpty lets time pass for a lane that has nothing to do, which must then hold nothing.
 func (l *lane) checkEmpty() {
-	runsRightly := l.Roster().Self.Machine != l.w.wrong.machine // or else its replays are right, and its runs are not
+	runsRightly := l.Roster().Self.Machine != l.w.wrong.machine   // or else its replays are right, and its runs are not
 	if n := l.finisher.Counts.Misforeseen; n > 0 && runsRightly { // only now, since that must do no harm
 		failf("the lane of %v has foreseen wrongly what %d entries write", l, n)
 	}

@@ -113,3 +113,26 @@ func (w *world) backlog() (jobs int) {
 
 // stirGas is about what a call of stir uses.
 const stirGas = 28_000
+
+// Gateways have time to spare, and the hosts have much less than the load needs.
+func TestGatewaysBrakeForSlowHosts(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := scripted(seed, healthy)
+			w.gasTime, w.hostGasTime, w.waiting = time.Nanosecond, 600*time.Nanosecond, 100_000
+			w.script = func() {
+				w.clients.planSteady(200*ms, 2500*ms, 4*ms, w.clients.mix.toil(60*time.Microsecond, true))
+				w.planFaults()
+			}
+			report := w.run()
+			if report.Err != nil {
+				t.Fatal(report.Err)
+			}
+			if report.Marks["pool brakes for a group that lags"] == 0 {
+				t.Error("no transaction was held back")
+			}
+		})
+	}
+}

@@ -50,6 +50,7 @@ func (h *host) askRunner(from *host, after entry.Position) *protocol.ConfirmedRe
 		}
 		page := new(protocol.ConfirmedReply)
 		page.Stretches, page.Through = from.outbox.Page(after)
+		page.Progress.Light = from.progress()
 		reply(page, answered)
 	})
 	if s != answered {
@@ -57,6 +58,7 @@ func (h *host) askRunner(from *host, after entry.Position) *protocol.ConfirmedRe
 		return nil
 	}
 	h.rota.Served(from.name)
+	h.runnerReached = page.Progress.Light
 	return page
 }
 

@@ -22,6 +22,9 @@ func (h *host) progress() entry.Position {
 	if _, executed := h.graph.Prefix(); executed < h.graph.Watermark() || !h.current() {
 		return executed
 	}
+	if h.runner != h {
+		return h.runnerReached
+	}
 	return entry.Forever
 }
 

@@ -98,6 +98,7 @@ type world struct {
 	// Each gateway's, and lane's:
 	shards, cores  int           // of each gateway; of each shard
 	gasTime        time.Duration // for each unit of gas
+	hostGasTime    time.Duration // unless it is 0, the same for hosts, however slow
 	waiting        int           // as in txpool.Config
 	quotas         bool          // some transactions are refused before their first attempt
 	mispredictions float64       // how many runs get a value wrong
