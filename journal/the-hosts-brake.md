@@ -35,7 +35,8 @@ REAL
 - **A target of 100 ms.** Honest replicas that keep up trail by 20 to 100 ms on a full machine. After the fault the brake stayed on, and the backlog drained at about 2,200 a second. With 200 ms it drained at 3,500 to 4,100.
 - **Never less than half of the group's speed.** After two stalls under a flood, a lag of a minute would take two to work off. The least rate now falls once the lag passes 2 s.
 - **Forgetting whom to hold as soon as the lag was short.** With progress in jumps of 4 s, the flood then passed for a newcomer behind an outage.
-- **One queue for each client.** First transactions whose only tie to the group was their sender's account waited behind its load, with a p99 of 7.5 s. In a flow of their own it was 1.8 s, in a run that also had the new target.
+- **Holding all that the group has to run.** First transactions whose only tie to it was their sender's account waited behind its load, and the others' worst second had a p99 of 8.3 s. A flow of their own gave 2.0 and 2.2 s, since the rate itself is small at times.
+  They are now held only while they are most of the group's backlog.
 
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.

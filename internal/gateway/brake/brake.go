@@ -55,9 +55,11 @@ const (
 type Brake struct {
 	entries step.FIFO[sent] // that the group has not been seen to reach, oldest first
 	gas     uint64          // of those
-	reached entry.Position
-	movedAt time.Duration // when that last grew or a run ended, or when the first entry came after the group had reached all
-	isStill bool          // the group has done nothing for stillAfter since. It is down, and holds nothing up (P5)
+	// incidentalGas is the part of that whose Work is incidental.
+	incidentalGas uint64
+	reached       entry.Position
+	movedAt       time.Duration // when that last grew or a run ended, or when the first entry came after the group had reached all
+	isStill       bool          // the group has done nothing for stillAfter since. It is down, and holds nothing up (P5)
 
 	last  sample  // the newest in which the group had moved
 	trend sample  // the start of the present trendOver, or zero unless each lag since was beyond the limit
@@ -75,10 +77,17 @@ type Brake struct {
 	tickedAt time.Duration
 }
 
+// Work is a transaction that a group has to repeat.
+type Work struct {
+	Client, Gas uint64
+	// IsIncidental means that the group has only its sender's account. So it does not touch the group (P5).
+	IsIncidental bool
+}
+
 type sent struct {
-	client, gas uint64
-	position    entry.Position
-	at          time.Duration
+	Work
+	position entry.Position
+	at       time.Duration
 }
 
 // A sample says that, at a time, the oldest entry that the group had yet to reach had waited for lag.
@@ -92,12 +101,15 @@ func (s sample) isLevelWith(old sample) bool { return (s.lag - old.lag).Abs() < 
 // IsOn reports whether there is a rate.
 func (b *Brake) IsOn() bool { return b.rate > 0 }
 
-// Holds reports whether a client's work needs Take's consent.
+// Holds reports whether work needs Take's consent. Incidental work does only while it is most of what the group has yet to run.
 //
 // A group that works off an outage's expensive entries looks just like one that is flooded. So a long lag holds only the clients that it has been seen to follow.
-func (b *Brake) Holds(client uint64) bool {
-	_, hasWaited := b.waited[client]
-	return b.IsOn() && (b.last.lag < backlogFrom || hasWaited)
+func (b *Brake) Holds(w Work) bool {
+	if !b.IsOn() || w.IsIncidental && 2*b.incidentalGas <= b.gas {
+		return false
+	}
+	_, hasWaited := b.waited[w.Client]
+	return b.last.lag < backlogFrom || hasWaited
 }
 
 // Take reports whether work may be sent now, however large it is, and if so counts it.
@@ -134,7 +146,16 @@ func (b *Brake) add(e sent) {
 		b.movedAt = e.at
 	}
 	b.entries.Push(e)
-	b.gas += e.gas
+	if b.gas += e.Gas; e.IsIncidental {
+		b.incidentalGas += e.Gas
+	}
+}
+
+func (b *Brake) dropOldest() {
+	e := b.entries.Pop()
+	if b.gas -= e.Gas; e.IsIncidental {
+		b.incidentalGas -= e.Gas
+	}
 }
 
 func (b *Brake) isBusy() bool { return b.entries.Len() > 0 || b.IsOn() }
@@ -174,7 +195,7 @@ func (b *Brake) hear(now time.Duration, p progress) {
 
 	took, before := max(s.at-max(b.last.at, all[0].at), 0), b.gas
 	for range n {
-		b.gas -= b.entries.Pop().gas
+		b.dropOldest()
 	}
 	idle := s.at - b.last.at - took
 	b.speed *= math.Exp(-idle.Seconds() / speedOver.Seconds())
@@ -204,7 +225,7 @@ func (b *Brake) noteTrend(now time.Duration, s sample, lacksLog bool, entries []
 		}
 		maps.DeleteFunc(b.waited, func(_ uint64, at time.Duration) bool { return now-at > forgetAfter })
 		for _, e := range entries {
-			b.waited[e.client] = now
+			b.waited[e.Client] = now
 		}
 	}
 	b.trend = s

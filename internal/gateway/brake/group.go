@@ -69,13 +69,13 @@ type progress struct {
 func (g *Group) IsBusy() bool { return g.Brakes[Light].isBusy() || g.Brakes[Heavy].isBusy() }
 
 // Sent takes an entry that the group has to repeat, once its outcome is known.
-func (g *Group) Sent(now time.Duration, kind Kind, client, gas uint64, position entry.Position) {
+func (g *Group) Sent(now time.Duration, kind Kind, w Work, position entry.Position) {
 	if !g.IsBusy() && now-g.askedAt > quietEvery {
 		g.askedAt, g.gas = now, 0
 	}
-	gas = max(gas, 1)
-	g.Brakes[kind].add(sent{client, gas, position, now})
-	g.newest, g.gas = max(g.newest, position), g.gas+gas
+	w.Gas = max(w.Gas, 1)
+	g.Brakes[kind].add(sent{w, position, now})
+	g.newest, g.gas = max(g.newest, position), g.gas+w.Gas
 }
 
 // Tick acts on the answers so far, and calls ask for each replica whose progress is wanted. Each such question must end in Hear.

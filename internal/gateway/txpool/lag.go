@@ -45,7 +45,9 @@ func (p *Pool) sendToGroups(j *job, place *entry.Place, gas uint64) {
 			all.groups = append(all.groups, &watchedGroup{id: entry.Group(len(all.groups))})
 		}
 		g := all.groups[id]
-		if g.Sent(p.clock.Now(), j.kind(), j.client.id, gas, place.Position); !g.isBusy {
+		// Its run may be gone by now. This errs only for a call that reaches the group through another, and then towards holding work back.
+		isIncidental := j.tx.Nonce == 0 && p.world.GroupOf(j.tx.From) == id && (j.tx.To == nil || p.world.GroupOf(*j.tx.To) != id)
+		if g.Sent(p.clock.Now(), j.kind(), brake.Work{Client: j.client.id, Gas: gas, IsIncidental: isIncidental}, place.Position); !g.isBusy {
 			g.isBusy, all.busy = true, append(all.busy, g)
 		}
 	}
@@ -115,13 +117,17 @@ func (p *Pool) awaitHosts(j *job) bool {
 		}
 		g := p.lags.groups[id]
 		b, q := &g.Brakes[j.kind()], &g.waiting[j.kind()]
-		if !b.Holds(j.client.id) {
+		if !b.IsOn() {
+			continue
+		}
+		work := brake.Work{Client: j.client.id, Gas: j.nature.gas, IsIncidental: p.isIncidentalTo(id, j)}
+		if !b.Holds(work) {
 			continue
 		}
 		if !p.passesAtOnce(j, b, q) {
 			j.nature.lagging = id
 			p.counts.Brakes++
-			p.enqueue(j, awaitingHosts, q, p.flowAt(id, j))
+			p.enqueue(j, awaitingHosts, q, 0)
 			return true
 		}
 		j.nature.passed = append(j.nature.passed, id)
@@ -129,16 +135,15 @@ func (p *Pool) awaitHosts(j *job) bool {
 	return false
 }
 
-// flowAt keeps the jobs that have only their sender's account in a group apart from those that use its contracts.
-// Each of their senders comes only once, so they are few, and are not what has overloaded the group.
-func (p *Pool) flowAt(id entry.Group, j *job) uint64 {
+// isIncidentalTo reports whether a job is its sender's first, and uses nothing else of a group than that account.
+func (p *Pool) isIncidentalTo(id entry.Group, j *job) bool {
 	accesses := j.prepared.Run.Result.Accesses
 	for i := range accesses {
 		if address := accesses[i].Key.Address; address != j.tx.From && p.world.GroupOf(address) == id {
-			return 0
+			return false
 		}
 	}
-	return 1
+	return j.tx.Nonce == 0
 }
 
 // passesAtOnce spares a job the wait, and so a second run, if it would be next anyway. It would if its client is not ahead of any other.
