@@ -20,7 +20,7 @@ at 12,000 tx/s the first four rows had a p50 of 313, 1,159, 142 and 23 ms, and t
 
 - **A second run adds 2.0 and 3.4 ms at p50** at the low rate, of which the round trip is 2. The aim was under 3, and one round of two missed it. At 12,000 tx/s the two rounds differ by more than that. No effect on p99 shows.
 - **To leave both runs to forerunners gains nothing.** It was 0.4 and 1.1 ms slower at the low rate, and took the same CPU: the finisher saves a run, but must ask all three, and unpack and hash an outcome.
-  It also stops a lane's chain whenever two forerunners are late, and falls back one link at a time. So the finisher keeps its run. [The patch](patches/both-runs-at-forerunners.patch) has the other way, with the script and the switch for all five rows.
+  As built, it also falls back one link of a chain at a time when two forerunners are late, which was not measured. So the finisher keeps its run. [The patch](patches/both-runs-at-forerunners.patch) applies to `b2648d9b`, and has the other way, with the script and the switch for all five rows.
 - **On one machine the fallback is the cheapest,** since it makes one more run where three forerunners make three. It is the fallback all the same. Forerunners find the inputs for themselves, a frozen one costs no hedge, and only they let a chain cross finishers without waiting for settlements. These loads use none of that.
 
 ## Decisions
