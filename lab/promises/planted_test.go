@@ -101,7 +101,7 @@ var catchers = map[string]catcher{
 	"a host answers from an old disk":                          {basics, "TestAHostWithAnOldDiskGivesNoOldValue", "gives the old value"},
 	"relays prune while history is dead":                       {basics, "TestNothingIsPrunedWhileHistoryIsDead", "a block that is not sealed"},
 	"relays prune while history's store is away":               {basics, "TestNothingIsPrunedWhileHistorysStoreIsAway", "a block that is not sealed"},
-	"wrong predictions go unconfirmed":                         {"lab/sim", "TestSeeds", ": P2"},
+	"wrong predictions go unconfirmed":                         {"lab/sim", "TestSeeds", "has computed nothing wrongly"},
 	"a client may take all":                                    {"internal/gateway/share", "TestGreedyClientsLeaveSomeForTheNext", "one after another they got"},
 	"the EVM allows one more code":                             {"internal/evm/execute", "TestTheCodeLimitFailsARunAsTheOracleSays", "want reverted"},
 }
