@@ -56,7 +56,7 @@ func (e *Engine) takeRuling(t *schedule.Task, own remote.Run, ruling remote.Ruli
 // this host's copy of the entry, gone bad. So the engine ends, and only a second reading of the log can overrule it.
 func (e *Engine) mayOverrule(note *entry.Settlement, en *entry.Entry, ruling remote.Ruling) bool {
 	if note.IsAgreed() && en.Position > e.readBefore {
-		e.doubtedThrough.Store(uint64(e.graph.Watermark()))
+		e.doubtedThrough.Store(uint64(max(e.graph.Watermark(), en.Position)))
 		e.stop(ErrContradicted)
 		return false
 	}
