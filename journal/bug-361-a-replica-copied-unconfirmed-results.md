@@ -2,6 +2,8 @@
 
 **Fixed,** first for results and [then for snapshots](#the-second-fix-a-copy-abstains-until-it-has-run-the-entries). A developer of another design for the hosts found it there, and a test then showed it in this one.
 
+The code and tests that this page names are gone: [a host now stores only what two runs agree on](two-runs-at-hosts.md).
+
 ## How it showed
 One host has a wrong result, the second is away, and the third returns from behind. The third copied the wrong result, and from then on voted for it.
 

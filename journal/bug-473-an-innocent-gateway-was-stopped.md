@@ -2,6 +2,8 @@
 
 **Fixed.** A tester of the operator's tools found it, by flipping a bit in a running node's memory.
 
+The code and tests that this page names are gone: [a host now stores only what two runs agree on](two-runs-at-hosts.md).
+
 ## How it showed
 A host computed position 10 wrongly, and was outvoted and rebuilt. A host of another group computed position 13 wrongly 33 s later. The only gateway was put in quarantine.
 

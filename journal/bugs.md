@@ -577,7 +577,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | A backup still took a damaged archive and then failed | Reading every key does not read every block of a table | `weft-lab chaos --seed 2008 --rounds 22 --retention 10s`; `go test ./internal/platform/database` |
 | A transaction ran though every submission of it had been refused (P4) | A submission that had been handed to a gateway which then froze joined a job that was waiting already, and got that job's refusal. The frozen gateway ran its copy later. A refusal for lack of funds could also outlive a doubt | `go test ./internal/gateway/txpool -run IsNeverRefused` |
 | A relay inside a sequencer that found its archive damaged stayed empty for as long as the log stood still | It saw a gap only when the next batch came, and forgot how far it had got | `go test ./internal/relay -run TestARelayFillsItselfWhile` |
-| Replicas stored different histories, and all three stopped answering | A participant adopted its lead's outcome without checking it against its digest, so a damaged one was stored | `go test ./internal/host -run TestAHostOutvotedByOtherParticipants`, in some runs |
+| Replicas stored different histories, and all three stopped answering | A participant adopted its lead's outcome without checking it against its digest, so a damaged one was stored | It showed in some runs of a test that went with the samples between groups |
 | A transaction that touched over 64 new keys while one of their groups seemed down never ran, nor did its sender's later ones, and a core of the gateway spun for ever | A round in which nothing ran inherited "cut short" from the round before, so it never stood | That way to predict is gone |
 | After a restart a host reported only a fraction of its disk, so a replica that was seconds behind copied its whole snapshot | Pebble's sum leaves out the blob files that it found on opening | `go test ./internal/host/store -run TestTheSizeCounts` |
 | A host held 2.5 GB while contracts were created faster than it could store them | Its backlog was bounded in entries, and each can bring 72 KB of code | `weft bench --workload fill` on a few cores; `go test ./internal/host/schedule -run TestCreations` |

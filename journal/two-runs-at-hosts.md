@@ -23,6 +23,19 @@ A record has no writes, so history and a restore run it again for a host. The di
 - **Replicas do not hurry an entry that their runner has.** They used to, since the runner had waited 1.5 s for the settlement. Now a runner gives a result as soon as it is stored, so they wait for the settlement like the runner.
 - **Earlier rules' settlements count.** To have other nodes run every entry for every replica would multiply the work of a network that is between its restart and its switch of rules.
 
+## Cost
+A healthy network hardly ever asks other nodes. At 500 swaps a second of `hot-pool` on two groups, the six hosts ran some 14,200 entries, and had 2 of those run elsewhere.
+
+`BenchmarkBusyGroup`, in µs for each of 100,000 entries, in two alternating runs on four cores of a very busy machine:
+
+| The runner's | Before | After |
+|---|---|---|
+| CPU | 19.5, 21.9 | 18.4, 15.6 |
+| Receiving loop | 7.7, 8.0 | 2.6, 2.9 |
+| Storing loop | 7.0, 5.7 | 5.4, 4.1 |
+
+Not measured: many groups whose settlements are all late, and heavy entries without forerunners, for which a host's answer now waits for a second run in series.
+
 ## What was deleted
 The comparer and its blame, hosts' standing objections and the leader's count of them, the samples between groups, checked and copied positions with the method `Checked`, abstaining from votes, the second engine and its four reasons,
 the runs on a settlement's inputs that were checked and repeated later, lineages, and the outbox's wait for settlements. The alert `WeftSettlementsMissed` went with them.
