@@ -103,10 +103,13 @@ func TestAFamilyMovesOnlyOnceItsAttemptsHaveEnded(t *testing.T) {
 }
 
 func TestALaneThatFailsLosesItsShareAndDelaysNoOther(t *testing.T) {
-	faults := map[string]func(l *lane, is bool){
-		"is killed":     func(l *lane, is bool) { l.killed = is },
-		"is paused":     func(l *lane, is bool) { l.paused = is },
-		"hears no host": func(l *lane, is bool) { l.holdQuestions[others] = is },
+	faults := map[string]struct {
+		set     func(l *lane, is bool)
+		longest time.Duration
+	}{
+		"is killed":     {func(l *lane, is bool) { l.killed = is }, 500 * ms},
+		"is paused":     {func(l *lane, is bool) { l.paused = is }, 500 * ms},
+		"hears no host": {func(l *lane, is bool) { l.holdQuestions[others] = is }, time.Second},
 	}
 	for what, fault := range faults {
 		for _, name := range []string{"lane", "lane-1"} {
@@ -114,17 +117,17 @@ func TestALaneThatFailsLosesItsShareAndDelaysNoOther(t *testing.T) {
 				n := startSharing(t)
 				l := n.laneNamed(name)
 				its := n.dropOf(l)
-				fault(l, true)
+				fault.set(l, true)
 				n.pass(3 * time.Second)
 				if n.laneOf(its) == l {
 					t.Error("it still has its share")
 				}
-				fault(l, false)
+				fault.set(l, false)
 				n.until("it has a share again", 12*time.Second, n.isDivided)
 				for drop, stop := range n.stops {
 					limit := 150 * ms
 					if drop == its {
-						limit = time.Second
+						limit = fault.longest
 					}
 					_, longest := stop()
 					atMost(n.network, "the longest wait", longest, limit)
