@@ -24,10 +24,45 @@ The shared window stays for the lane. We did not try it again here: it has no ra
 ## The scripted network
 Four gateways send to hosts that run 1,000 entries a second, so 250 in a quarter of a second. The tests are in `txpool/lag_test.go`.
 
-SCRIPTED
+| Entries in a quarter of a second, unless it says otherwise | Windows | The rate |
+|---|---|---|
+| 1,500 a second are offered: seconds 4 to 8 | 227 to 278 | 242 to 261 |
+| The same: the worst lag at first; and later | 0.43; 0.28 s | 0.63; 0.31 s |
+| 800 a second, and the hosts slow down to 62 in a quarter: the fewest | 0, for 0.75 s | 31 |
+| The same: the worst lag | 1.17 s | 1.59 s |
+| Clients offer 1,200, 600 and 100: the fewest at the start | 11 | 108 |
+| The same: what the first two get in 3 s; the third's longest wait | 1,405 and 1,298; 45 ms | 1,345 and 1,359; 27 ms |
+| 800 a second, and the preferred replica runs 500: the longest wait | 6.3 s | 7 ms |
+| The same with two slow replicas, which run 125 | 104 to 169 | 122 to 126 |
+
+**The price is a higher first peak of lag,** since the brake comes on later, and does not stop. With honest reports the windows were fairly steady too.
 
 ## Real processes
-REAL
+`hot-pool` at 2,500 tx/s for 30 s, on 3 groups and 2 gateways, with `--split token --event slow --for 20s`: all three hosts of the token's group are frozen for 90 ms of every 100.
+All shared four cores with other tests, so the hosts' speed differs from run to run. Every receipt was right. Each row is one run, and the counts are of seconds 7 to 24.
+
+| | Receipts a second that touch the group: mean ± deviation; fewest | Their p99, s | Others' worst second: p99, s |
+|---|---|---|---|
+| Windows | 1,403 ± 1,014; 0 | 9.2 | 0.71 |
+| Windows | 1,593 ± 1,288; 0 | 7.9 | 0.48 |
+| Windows | 1,277 ± 1,079; 0 | 10.0 | 0.66 |
+| The rate, with the hosts' old reports | 1,400 ± 1,021; 0 | 8.8 | 0.63 |
+| With honest reports, and first transactions in a flow | 1,131 ± 643; 17 | 10.8 | 2.16 |
+| The same, but a replica that has all that it was offered repeats its runner | 1,381 ± 649; 106 | 7.5 | 2.01 |
+| The same | 1,972 ± 821; 218 | 3.3 | 0.19 |
+| **As built:** first transactions are mostly not held | 1,669 ± 870; 147 | 4.3 | 0.94 |
+
+**So it is steadier, but not steady.** No second is empty, yet some have a tenth of the mean. In a trace of such a dip the hosts themselves stood still:
+each gave up the role of runner for being slow, and a replica that fell seconds behind stopped following the log to copy a peer. Under an overload of all three, both only add work.
+A fetch that takes 250 ms also still makes the group suspected, which parks its load for a moment. Those are the next things to mend.
+
+| Other faults, one run each | Windows | The rate |
+|---|---|---|
+| All three are frozen for 18 ms of every 20, which they almost keep up with | 1,832 ± 327; 992 | 1,878 ± 288; 1,256 |
+| One is frozen for 90 ms of every 100: p99 of the worst second | 309 ms | 375 ms |
+
+So one frozen replica caused no stop-and-go before either, and it still costs the slowest percent something, which we did not trace. Only the scripted network shows a gain from the middle replica.
+Both runs of the rate may have been made before the last changes to it.
 
 ## What failed
 - **The rate alone,** with the hosts' old reports, changed nothing on real processes: 0 to 3,935 receipts a second, against 0 to 3,697. The brake hardly came on. Gateways learned of the lag only when witnesses stopped, parked everything, and then let it all go.
