@@ -2,7 +2,7 @@
 
 **Fixed,** first for results and [then for snapshots](#the-second-fix-a-copy-abstains-until-it-has-run-the-entries). A developer of another design for the hosts found it there, and a test then showed it in this one.
 
-The code and tests that this page names are gone: [a host now stores only what two runs agree on](two-runs-at-hosts.md).
+[A host now stores only what two runs agree on](two-runs-at-hosts.md), so only [the last section](#with-two-runs) describes today's code.
 
 ## How it showed
 One host has a wrong result, the second is away, and the third returns from behind. The third copied the wrong result, and from then on voted for it.
@@ -48,3 +48,14 @@ We did not take the simpler way, to run the whole log in place of an unchecked s
 ## With one runner
 [That design](one-runner.md) had a mend of its own: its outbox knew a checked position. It was not stored, and did not cover snapshots, so the merge deleted it.
 A result that a replica has taken from its runner counts as checked. It is stored only after its lineage, its settlement and its entry have all matched. A second run never follows a runner, and shares no code in memory with the first.
+
+## With two runs
+That change deleted both fixes, as every new result rests on two runs. [A second reading](a-second-reading-of-two-runs.md) found the fault back for what version 3 has stored, and new tests showed it: a copy and its source condemned the right store.
+
+- **A host says whether it has unchecked results** (`StockReply.Unchecked`). A replica takes nothing from such a host, and runs the log. We had rejected that, because a lone host always had some. Now only an upgraded one has, until its first comparison.
+- **It copies them all the same** if the log no longer reaches back, or two engines in a row have not caught up. It then abstains, also after a restart. Version 3's `Copied` is read again.
+- **It votes again** once two hosts that vote have its tally, or all replicas have it. Without the latter, two copies would abstain for ever, and the group would never compare again.
+
+The second engine did not come back, which leaves two things weaker. If the source, its forced copy and a right host meet, all three stop until the operator empties a disk. And if both replicas had to copy a wrong host, the result counts as checked, so a restore does not run it again: see [bug 565](bug-565-what-two-runs-do-not-catch.md).
+
+The tests are in `internal/host/copies_test.go`. All but the last, which is about voting again, failed without the fix.

@@ -41,6 +41,9 @@ func (r *replica) audit(ctx context.Context) error {
 
 // compare surveys the peers and, if one differs, holds a vote. Outvoted, the
 // replica condemns its store. With no majority, it is disputed until there is one.
+//
+// A copy of unchecked results is no second opinion, so its host abstains. That ends when two that vote have its tally,
+// or when every replica has it, since none is then left that could differ.
 func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	r.voting.Lock()
 	defer r.voting.Unlock()
@@ -59,18 +62,25 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 		return peers
 	}
 	var votes []protocol.Tally
+	alike := 0
 	for _, p := range voters {
-		if p.At == at {
+		if p.At == at && !p.Abstains {
 			votes = append(votes, p.Tally)
+		}
+		if p.At == at && p.Tally == own {
+			alike++
 		}
 	}
 	with, against := countVotes(own, votes)
+	if r.store.Abstains(at) {
+		with--
+	}
 	switch {
-	case against > with:
+	case against > max(with, 1): // a copy that abstains still stands for its source
 		r.store.Condemn(fmt.Errorf("%d replicas agree on another history up to position %d", against, at))
 	case against >= with && against > 0:
 		r.dispute(at)
-	case with > 1:
+	case with > 1 || alike > 0 && alike == len(r.others()):
 		r.disputed.Store(false)
 		r.store.NoteChecked(at)
 	}

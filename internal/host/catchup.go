@@ -23,8 +23,10 @@ const (
 
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
 // If no peer is of use it does nothing, which leaves the log.
+// A peer with unchecked results is of use only if the host can't compute them itself, since the copy costs it its vote.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
-	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() })
+	mustCopy := r.stranded.Load() || r.mayLagFor >= outrunLooks
+	replicas = slices.DeleteFunc(replicas, func(p peer) bool { return !p.usable() || p.Stored <= r.position() || p.Unchecked && !mustCopy })
 	if r.env.Self.Archive {
 		return r.catchUpArchive(ctx, replicas)
 	}
@@ -116,7 +118,12 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 		began, gapAtFirst := time.Now(), p.Stored-min(p.Stored, r.position())
 		for page := range pages {
 			r.reach(r.store, page.Reached)
-			if err := r.store.Apply(page.Results, page.Through); err != nil {
+			apply := r.store.ApplyChecked
+			if page.Unchecked {
+				r.store.NoteCopied(page.Through)
+				apply = r.store.Apply
+			}
+			if err := apply(page.Results, page.Through); err != nil {
 				return err
 			}
 			r.life.adopted.Add(float64(len(page.Results)))

@@ -37,6 +37,7 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
+	reply.Unchecked, reply.Abstains = !r.store.IsChecked(), r.store.Abstains(reply.At)
 	reply.Tally, err = r.store.Tally(reply.At)
 	return reply, err
 }
@@ -62,6 +63,7 @@ func (h *host) outcomes(ctx context.Context, request *protocol.OutcomesRequest) 
 	default:
 		reply.Results, reply.Through, err = r.store.Results(request.After, last, limits.PageBytes)
 	}
+	reply.Unchecked = !r.store.IsChecked()
 	if request.Last == 0 && len(reply.Results)+len(reply.Packed) > 0 && reply.Through < end {
 		r.lent.Store(true)
 	}

@@ -28,6 +28,9 @@ const watchEvery = time.Second
 // An engine may take seconds to warm up. So each that follows one which never caught up may lag for twice as many looks, up to these.
 const mostLaggingLooks = 16
 
+// A host that may lag for outrunLooks has had two engines in a row that never caught up. It copies even unchecked results.
+const outrunLooks = 3
+
 // A host that is late runs its entries itself, unless a peer has worthCopying more results.
 const worthCopying = 200
 
@@ -45,7 +48,7 @@ var (
 //   - The store is always the result of a prefix of the log: results are appended in order, and a snapshot replaces it only once that is whole.
 //   - No engine runs on the store, and so no client reads it, until it is known to be this group's (claim) and of this log (link).
 //   - Results come from a peer only if its tally equals the store's where both have one, and it is not disputed.
-//   - Each result rests on two runs, whoever gives it, so a copy of a peer's results or snapshot needs no run here.
+//   - A result that rests on two runs needs no run here. A host that has copied any other abstains from votes: see compare.
 //   - No engine runs while the replica is disputed.
 //   - A store that may be its group's last is given up only once something else can rebuild it.
 type replica struct {
@@ -207,7 +210,7 @@ func (r *replica) watchReturns(ctx context.Context) error {
 		if e := r.engines.Running(); e == nil || !e.IsLate() {
 			continue
 		}
-		if r.canCopy(ctx, func(p peer) bool { return p.Results > r.store.Count()+worthCopying }) {
+		if r.canCopy(ctx, func(p peer) bool { return !p.Unchecked && p.Results > r.store.Count()+worthCopying }) {
 			return errBehind
 		}
 	}

@@ -312,7 +312,7 @@ func (r *rewinding) commit() error {
 		return err
 	}
 	r.owners.absorb()
-	r.changeChecks(func(c *Checks) { c.Through = min(c.Through, r.to) })
+	r.limitChecks(r.to)
 	r.head.Store(&r.next)
 	r.unsaved = true
 	return nil

@@ -84,6 +84,7 @@ type Store struct {
 	writing     sync.Mutex
 	unsaved     bool // head is ahead of its record
 	savedChecks Checks
+	run         checkedRun
 	savedProof  protocol.Proof
 	inEpoch     int // results since the epoch began, or the store was opened
 	scratch     scratch

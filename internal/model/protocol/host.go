@@ -248,6 +248,8 @@ type OutcomesReply struct {
 	Reached Proof          // covers the results, if their source knows of one
 	// Packed has the results as a store keeps them, without their code. Package host/store has its layout.
 	Packed []byte
+
+	Unchecked bool `msg:",omitempty"` // as in StockReply
 }
 
 // A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
@@ -309,6 +311,8 @@ type StockReply struct {
 	Disputed       bool // its replicas disagree, and none has a majority
 	Stranded       bool // the log no longer reaches back to Stored
 	Damaged        bool // so it gives no snapshot
+	Unchecked      bool // some of its results may rest on one run
+	Abstains       bool // it has copied such results, so Tally may only repeat another host's
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally

@@ -12362,33 +12362,51 @@ func (z *OrphansRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Results"
-	o = append(o, 0x85, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
-	for za0001 := range z.Results {
-		o, err = z.Results[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Unchecked == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Results"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+		for za0001 := range z.Results {
+			o, err = z.Results[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0001)
+				return
+			}
+		}
+		// string "Through"
+		o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+		o = msgp.AppendUint64(o, uint64(z.Through))
+		// string "Stored"
+		o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Stored))
+		// string "Reached"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+		o, err = z.Reached.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Reached")
 			return
 		}
+		// string "Packed"
+		o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Packed)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Unchecked"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Unchecked)
+		}
 	}
-	// string "Through"
-	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	// string "Stored"
-	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Stored))
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	o, err = z.Reached.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Reached")
-		return
-	}
-	// string "Packed"
-	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Packed)
 	return
 }
 
@@ -12461,6 +12479,12 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Packed")
 				return
 			}
+		case "Unchecked":
+			z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12479,7 +12503,7 @@ func (z *OutcomesReply) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 7 + msgp.BytesPrefixSize + len(z.Packed)
+	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 7 + msgp.BytesPrefixSize + len(z.Packed) + 10 + msgp.BoolSize
 	return
 }
 
@@ -20449,9 +20473,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Oldest"
-	o = append(o, 0x89, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8b, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -20471,6 +20495,12 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
+	// string "Unchecked"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Unchecked)
+	// string "Abstains"
+	o = append(o, 0xa8, 0x41, 0x62, 0x73, 0x74, 0x61, 0x69, 0x6e, 0x73)
+	o = msgp.AppendBool(o, z.Abstains)
 	// string "At"
 	o = append(o, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
@@ -20557,6 +20587,18 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
+		case "Unchecked":
+			z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked")
+				return
+			}
+		case "Abstains":
+			z.Abstains, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Abstains")
+				return
+			}
 		case "At":
 			{
 				var zb0004 uint64
@@ -20622,7 +20664,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
