@@ -191,3 +191,21 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 		t.Error("a disputed host gives its results to another host")
 	}
 }
+
+// The second host answers its replicas, but no relay gives it entries, so it can't take the first's place.
+func TestAGroupsLastReadyHostIsSpared(t *testing.T) {
+	if clocktest.Run(t, TestAGroupsLastReadyHostIsSpared) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Stop(third)
+	r.LaunchBehind(second, &hosttest.Censor{PrunedThrough: entry.Forever})
+	r.Until("the second is stranded", func() bool { return stockAt(t, r, second, 0).Stranded })
+	r.Miscompute(first)
+	r.Until("the leader spares the first", func() bool {
+		if stopped := quarantined(t, r); len(stopped) > 0 {
+			t.Fatalf("these are in quarantine: %+v", stopped)
+		}
+		return r.Metric("sequencer-0", "weft_sequencer_spared_suspects_total") > 0
+	})
+}

@@ -24,9 +24,6 @@ const refereePatience = 50 * time.Millisecond
 // It drives an agreement.Panel for a host or a history node, whose inputs are all agreed already.
 // It objects to each node whose run is outvoted, this one included. It is safe for concurrent use.
 type Referee struct {
-	// IsNeeded, if it is set before the first use, reports whether this node must go on though it has been outvoted. It may block.
-	IsNeeded func() bool
-
 	world *World
 	panel *agreement.Panel
 	start func() // few nodes ever need the loop
@@ -59,7 +56,7 @@ type referral struct {
 // NewReferee returns one that works until the context ends.
 func NewReferee(ctx context.Context, env *node.Env) *Referee {
 	r := &Referee{world: New(ctx, env, nil), rosters: rosters{env: env}}
-	r.panel = agreement.New(&r.world.Clock, refereeWorld{r.world, r}, refereeCaller{r}, uint64(entry.NodeIDOf(env.Self.Name)))
+	r.panel = agreement.New(&r.world.Clock, refereeWorld{r.world}, refereeCaller{r}, uint64(entry.NodeIDOf(env.Self.Name)))
 	r.start = sync.OnceFunc(func() { go r.world.Run(ctx, r.panel.Flush) })
 	return r
 }
@@ -115,25 +112,12 @@ func (r *Referee) ObjectTo(note *entry.Settlement, ruling Ruling) {
 	})
 }
 
-type refereeWorld struct {
-	*World
-	referee *Referee
-}
+type refereeWorld struct{ *World }
 
 // Object blames nobody for other inputs. This node has been given its own by others.
 func (w refereeWorld) Object(o *protocol.Objection) {
-	switch isNeeded := w.referee.IsNeeded; {
-	case !o.WrongRun:
-	case o.Suspect != o.Host || isNeeded == nil:
+	if o.WrongRun {
 		w.World.Object(o)
-	default:
-		Background(w.World, func() (bool, error) { return isNeeded(), nil }, func(isNeeded bool, _ error) {
-			if isNeeded {
-				w.env.Log.Error("this node's run has been outvoted, but no other can take its place", "position", o.Position, "agreed", o.Agreed)
-			} else {
-				w.World.Object(o)
-			}
-		})
 	}
 }
 

@@ -71,15 +71,6 @@ func (e *Engine) mayOverrule(note *entry.Settlement, en *entry.Entry, ruling rem
 	return true
 }
 
-// isAlone reports whether no other replica answers. The group then goes on with this host, whose wrong runs only cost time.
-func (e *Engine) isAlone() bool {
-	ctx, cancel := context.WithTimeout(e.ctx, maxWait)
-	defer cancel()
-	others := e.env.Network.Others(e.env.Network.Hosts(e.env.Self.Group))
-	_, err := peers.Ask(ctx, others, protocol.Stock, &protocol.StockRequest{At: entry.Forever}, peers.Patience)
-	return err != nil
-}
-
 // lookUpOverdue fetches the settlements that are missing of the entries up to a position. Replies to Follow
 // bring only those that the relay still has in its memory. If the relays do not answer, the next look tries again.
 func (e *Engine) lookUpOverdue(through entry.Position) {

@@ -100,7 +100,7 @@ func newEngine(ctx context.Context, h *Series, s *store.Store, stored entry.Posi
 	e.executed.Store(uint64(stored))
 	e.loops, e.ctx = errgroup.WithContext(ctx)
 	e.referee = remote.NewReferee(e.ctx, h.env)
-	e.graph.IsApart, e.referee.IsNeeded = e.referee.IsApart, e.isAlone
+	e.graph.IsApart = e.referee.IsApart
 	e.executors.New = func() any {
 		x := &executor{Executor: execute.New(h.env.Cluster.ChainID), reader: codeReader{engine: e}}
 		x.Miscompute = h.Miscompute

@@ -9,13 +9,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
 func (e *Editor) serveQuarantines() {
 	e.spared = e.Env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_sequencer_spared_suspects_total", Help: "Objections to an outvoted node that was not stopped, because the network needs it."})
-	protocol.Object.Handle(e.Env.Server, InTurn(e, e.object))
+	protocol.Object.Handle(e.Env.Server, e.object)
 	protocol.Clear.Handle(e.Env.Server, InTurn(e, e.clear))
 
 	help := "The nodes that have settled an entry wrongly, and are stopped until an operator clears them."
@@ -33,14 +35,48 @@ func (e *Editor) quarantined() []protocol.Quarantine {
 	})
 }
 
+// object asks who could take the suspect's place before it takes the turn, since a node that is paused is waited for.
 func (e *Editor) object(ctx context.Context, o *protocol.Objection) (*protocol.None, error) {
+	now, err := e.log.Look(ctx)
+	if err != nil || !isOpen(&now.roster, o) {
+		return &protocol.None{}, err
+	}
+	ready := e.readyPeersOf(o.Suspect)
+	return InTurn(e, func(ctx context.Context, o *protocol.Objection) (*protocol.None, error) { return e.rule(ctx, o, ready) })(ctx, o)
+}
+
+// isOpen reports whether an objection is to a node that is at work, and to what it did since it was last cleared.
+func isOpen(roster *protocol.Roster, o *protocol.Objection) bool {
+	_, listed := findNode(roster, o.Suspect)
+	return listed && !roster.Quarantines.Holds(o.Suspect) && o.Position > roster.Quarantines.Of(o.Suspect).Position
+}
+
+// readyPeersOf returns the other nodes of a node's job that say that they are ready, if the network needs that job.
+func (e *Editor) readyPeersOf(name string) (ready []string) {
+	suspect := e.Env.Network.Member(name)
+	if suspect == nil || !isNeeded(suspect.Role) {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(e.Env.Network.WithRole(suspect.Role)), func(m *peers.Member) bool { return m.Name == name || m.Group != suspect.Group })
+	for name, said := range health.AskAll(others, protocol.Health, &protocol.None{}) {
+		if said.NotReady == "" {
+			ready = append(ready, name)
+		}
+	}
+	return ready
+}
+
+// isNeeded reports whether no node of another role stands in for this one, as they do for relays, lanes and forerunners.
+func isNeeded(role cluster.Role) bool {
+	return role == cluster.Host || role == cluster.Gateway || role == cluster.History
+}
+
+func (e *Editor) rule(ctx context.Context, o *protocol.Objection, ready []string) (*protocol.None, error) {
 	err := e.changeQuarantine(ctx, func(now *View) *protocol.Quarantine {
-		quarantines := now.roster.Quarantines
-		_, listed := findNode(&now.roster, o.Suspect)
-		if !listed || quarantines.Holds(o.Suspect) || o.Position <= quarantines.Of(o.Suspect).Position {
+		if !isOpen(&now.roster, o) {
 			return nil
 		}
-		why := judge(&now.roster, o)
+		why := judge(&now.roster, o, ready)
 		if why == "" {
 			e.spared.Inc()
 			e.Env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
@@ -84,13 +120,16 @@ func (e *Editor) changeQuarantine(ctx context.Context, decide func(*View) *proto
 
 // judge returns why the suspect must be stopped, or nothing if it is spared.
 //
-// Wrong inputs may not be the suspect's own fault, so those never stop the last gateway. A group's last host is spared, since it
-// stores only what others have matched, and a sequencer, since the log may need its vote.
-func judge(roster *protocol.Roster, o *protocol.Objection) (why string) {
+// The last ready node of a job that is needed is spared, since it gives only what others have matched, and so is a sequencer,
+// since the log may need its vote. But a gateway whose wrong run was settled has misled clients, and is stopped even if it is the last.
+func judge(roster *protocol.Roster, o *protocol.Objection, ready []string) (why string) {
 	suspect, _ := findNode(roster, o.Suspect)
-	isLast := !slices.ContainsFunc(peersOf(roster, suspect), func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) })
+	isLast := !slices.ContainsFunc(peersOf(roster, suspect), func(n cluster.Node) bool {
+		return slices.Contains(ready, n.Name) && !roster.Quarantines.Holds(n.Name)
+	})
+	hasMisled := suspect.Role == cluster.Gateway && o.WrongRun && o.IsSettled
 	switch {
-	case suspect.Role == cluster.Sequencer, isLast && suspect.Role == cluster.Host, isLast && suspect.Role == cluster.Gateway && !o.WrongRun:
+	case suspect.Role == cluster.Sequencer, isLast && isNeeded(suspect.Role) && !hasMisled:
 		return ""
 	case o.IsSettled:
 		return fmt.Sprintf("what it gave for position %d differs from the result of %s and %s", o.Position, o.Agreed[0], o.Agreed[1])

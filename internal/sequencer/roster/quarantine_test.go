@@ -9,20 +9,32 @@ import (
 
 func TestWhichObjectionsStopANode(t *testing.T) {
 	for name, test := range map[string]struct {
-		suspect, stopped string // the latter already
-		wrongRun, stops  bool
+		suspect, stopped, unready  string // the second already
+		wrongRun, isSettled, stops bool
 	}{
-		"a gateway's run":           {"gateway-0", "", true, true},
-		"a gateway's inputs":        {"gateway-0", "", false, true},
-		"the last gateway's run":    {"gateway-0", "gateway-1", true, true},
-		"the last gateway's inputs": {"gateway-0", "gateway-1", false, false},
-		"a replica's run":           {"host-0-0", "host-1-1", true, true},
-		"a group's last host's run": {"host-0-0", "host-0-1", true, false},
-		"a sequencer's run":         {"sequencer-0", "", true, false},
+		"a gateway's run":                   {suspect: "gateway-0", wrongRun: true, stops: true},
+		"a gateway's inputs":                {suspect: "gateway-0", stops: true},
+		"the last gateway's run":            {suspect: "gateway-0", stopped: "gateway-1", wrongRun: true},
+		"the last gateway's settled run":    {suspect: "gateway-0", stopped: "gateway-1", wrongRun: true, isSettled: true, stops: true},
+		"the last gateway's inputs":         {suspect: "gateway-0", stopped: "gateway-1"},
+		"the last ready gateway's run":      {suspect: "gateway-0", unready: "gateway-1", wrongRun: true},
+		"a replica's run":                   {suspect: "host-0-0", stopped: "host-1-1", wrongRun: true, stops: true},
+		"a group's last host's run":         {suspect: "host-0-0", stopped: "host-0-1", wrongRun: true},
+		"a group's last ready host's run":   {suspect: "host-0-0", unready: "host-0-1", wrongRun: true},
+		"a history node's run":              {suspect: "history-0", wrongRun: true, stops: true},
+		"the last ready history node's run": {suspect: "history-0", unready: "history-1", wrongRun: true},
+		"the last forerunner's run":         {suspect: "forerunner-0", wrongRun: true, stops: true},
+		"a sequencer's run":                 {suspect: "sequencer-0", wrongRun: true},
 	} {
-		roster := &protocol.Roster{Nodes: cluster.Shape{Sequencers: 3, Gateways: 2, Groups: 2, Replicas: 2}.Nodes()}
+		roster := &protocol.Roster{Nodes: cluster.Shape{Sequencers: 3, Gateways: 2, Groups: 2, Replicas: 2, History: 2, Forerunners: 1}.Nodes()}
 		roster.Quarantines = roster.Quarantines.With(protocol.Quarantine{Node: test.stopped})
-		if stops := judge(roster, &protocol.Objection{Suspect: test.suspect, WrongRun: test.wrongRun}) != ""; stops != test.stops {
+		var ready []string
+		for _, n := range roster.Nodes {
+			if n.Name != test.unready {
+				ready = append(ready, n.Name)
+			}
+		}
+		if stops := judge(roster, &protocol.Objection{Suspect: test.suspect, WrongRun: test.wrongRun, IsSettled: test.isSettled}, ready) != ""; stops != test.stops {
 			t.Errorf("%s: stops: %v, want %v", name, stops, test.stops)
 		}
 	}
