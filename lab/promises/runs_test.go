@@ -128,7 +128,7 @@ func TestPlantedWrongRuns(t *testing.T) {
 	binary := plant.Build(t, t.TempDir(), wrongRuns)
 	start := func(t *testing.T, wrong string) wrongNetwork {
 		t.Parallel()
-		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, Groups: 1, Replicas: 3, History: 1},
+		n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, Groups: 1, Replicas: 3, History: 2},
 			Env: []string{"WEFT_WRONG=" + wrong}, Genesis: map[common.Address]cluster.Account{plantedCounter: {Code: common.FromHex("5f546001015f55")}}})
 		return wrongNetwork{n, health.NewMonitor(n.Operator), n.Clients(20 * time.Second)}
 	}

@@ -55,7 +55,7 @@ func TestANodeThatRunsWronglyGivesNoClientAWrongReceiptAndIsStopped(t *testing.T
 func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 	const senders, calls = 8, 20
 	sum := common.Address{'s'}
-	c := nodetest.New(t, cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, History: 1, Replicas: 2})
+	c := nodetest.New(t, cluster.Shape{Gateways: 2, Lanes: 1, Forerunners: 2, History: 2, Replicas: 2})
 	c.File.Limits.AllowUnprotectedTxs = true // so the wrong node takes the signatures
 	c.File.Genesis[sum] = cluster.Account{
 		Code: program.New().Op(vm.PUSH0, vm.SLOAD, vm.CHAINID, vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0).Bytes(),
@@ -112,7 +112,7 @@ func TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue(t *testing.T) {
 	}
 	evm.Traces.TurnOff()
 	keeper := common.Address{'k'}
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, History: 1})
+	c := nodetest.New(t, cluster.Shape{Gateways: 1, History: 2}) // the last would be spared
 	c.File.Limits.AllowUnprotectedTxs = true
 	c.File.Genesis[keeper] = cluster.Account{Code: program.New().Op(vm.CHAINID, vm.PUSH0, vm.SSTORE).Push(32).Op(vm.PUSH0, vm.LOG0).Bytes()}
 	for _, n := range c.File.Nodes {
