@@ -18,7 +18,7 @@ A record has no writes, so history and a restore run it again for a host. The di
 
 ## Choices
 - **No run takes an input that is not agreed.** A finisher runs ahead, and must run again what was built on a wrong outcome. A host could too. But with settlements its entries already run side by side, and without them it is a fallback. So there each link pays a round trip to another node, and nothing is ever run twice.
-- **Two against two.** A node that makes a second run is given the host's copy of the entry. If that has gone bad, the two agree against an agreed settlement. Never to overrule a settlement would stop a group for good after one fault that two machines share. So the engine ends, and the next reads the log again. Only if that run differs too does the host go by its own side.
+- **Two against two.** A node that makes a second run is given the host's copy of the entry. If that has gone bad, the two agree against an agreed settlement. Never to overrule a settlement would stop a group for good after one fault that two machines share. So the engine ends, and the next reads the log again. At first a second difference was enough for the host to go by its own side. But the bad copy may be the relay's, and `TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers` showed a wrong result stored. Now each relay must have been left out of one reading (`host/engine/doubts.go`). That costs an engine's restart for each relay, and waits while the only other relay is down.
 - **The leader spares the last ready node of a job.** It first spared only a group's last *listed* host, and a host did not report itself unless a replica answered. But an empty or stranded replica answers too, and others who object did not ask. Now the leader asks the suspect's peers whether they are ready, also for gateways and history (`TestAGroupsLastReadyHostIsSpared`, which failed before). A spared node's wrong runs only cost time.
 - **Replicas do not hurry an entry that their runner has.** They used to, since the runner had waited 1.5 s for the settlement. Now a runner gives a result as soon as it is stored, so they wait for the settlement like the runner.
 - **Earlier rules' settlements count.** To have other nodes run every entry for every replica would multiply the work of a network that is between its restart and its switch of rules.

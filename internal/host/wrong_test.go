@@ -99,16 +99,30 @@ func TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain(t *testing.T) {
 	if clocktest.Run(t, TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain) {
 		return
 	}
-	r := hosttest.New(t, 2, longRetention)
+	var spoiled atomic.Bool
+	expectBadCopyReadAgain(t, hosttest.New(t, 2, longRetention), func(entry.Position) bool { return !spoiled.Swap(true) })
+}
+
+func TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers(t *testing.T) {
+	if clocktest.Run(t, TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers) {
+		return
+	}
+	var spoiled atomic.Uint64
+	expectBadCopyReadAgain(t, hosttest.NewWithRelay(t, 2, longRetention), func(p entry.Position) bool {
+		spoiled.CompareAndSwap(0, uint64(p))
+		return spoiled.Load() == uint64(p)
+	})
+}
+
+func expectBadCopyReadAgain(t *testing.T, r *hosttest.Rig, spoils func(entry.Position) bool) {
 	r.Stop(first)
 	r.Run(200)
 	r.Rest()
 	time.Sleep(time.Second) // in which all is settled
 	r.Stop(second)
 	r.Stop(third)
-	var spoiled atomic.Bool
 	r.StartBehind(first, &hosttest.Censor{Alter: func(e *entry.Entry) {
-		if e.Position+50 > r.Last() && e.Previous == 0 && !spoiled.Swap(true) {
+		if e.Position+50 > r.Last() && e.Previous == 0 && spoils(e.Position) {
 			e.GasClaim = 1
 		}
 	}})

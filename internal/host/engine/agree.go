@@ -53,10 +53,9 @@ func (e *Engine) takeRuling(t *schedule.Task, own remote.Run, ruling remote.Ruli
 // mayOverrule takes a settlement that a ruling contradicts. The lock is held.
 //
 // One run loses against the ruling's two. But an agreed settlement has two as well, and the ruling's may both have had
-// this host's copy of the entry, gone bad. So the engine ends, and only a second reading of the log can overrule it.
+// this host's copy of the entry, gone bad. So the engine ends, and only further readings of the log can overrule it: see doubts.
 func (e *Engine) mayOverrule(note *entry.Settlement, en *entry.Entry, ruling remote.Ruling) bool {
-	if note.IsAgreed() && en.Position > e.readBefore {
-		e.doubtedThrough.Store(uint64(max(e.graph.Watermark(), en.Position)))
+	if note.IsAgreed() && e.doubts.note(en.Position, e.rereading, e.env.Network.Relays()) {
 		e.stop(ErrContradicted)
 		return false
 	}
@@ -88,7 +87,7 @@ func (e *Engine) lookUpOverdue(through entry.Position) {
 }
 
 func (e *Engine) lookUp(ctx context.Context, positions []entry.Position) error {
-	reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Settlements, &protocol.SettlementsRequest{Positions: positions}, maxWait/4)
+	reply, err := peers.Ask(ctx, e.relays(), protocol.Settlements, &protocol.SettlementsRequest{Positions: positions}, maxWait/4)
 	if err == nil {
 		e.change(func() {
 			for i := range reply.Settled {

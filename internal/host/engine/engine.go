@@ -44,29 +44,29 @@ const (
 // An Engine drives a schedule.Graph with sockets, cores and a store.
 type Engine struct {
 	*Series
-	ctx        context.Context
-	loops      *errgroup.Group
-	store      *store.Store
-	loading    singleflight.Group // of code
-	executors  sync.Pool
-	follower   follower
-	sharing    sharing
-	fetcher    fetcher
-	outbox     outbox
-	referee    *remote.Referee
-	began      entry.Position // the store's end then
-	readBefore entry.Position // see Series.doubtedThrough
-	readiness  readiness
-	executed   atomic.Uint64 // the end of the graph's executed prefix, for reports
-	isCrowded  atomic.Bool   // so many light tasks are ready or running that batches fill several cores
-	pages      pageBudget
-	searching  sync.Mutex // for events
-	longRuns   longRuns
-	stalls     stalls
-	failed     chan error
-	unstored   chan struct{}
-	storeNow   chan struct{}
-	storing    []protocol.Result // storePrefix's scratch space
+	ctx       context.Context
+	loops     *errgroup.Group
+	store     *store.Store
+	loading   singleflight.Group // of code
+	executors sync.Pool
+	follower  follower
+	sharing   sharing
+	fetcher   fetcher
+	outbox    outbox
+	referee   *remote.Referee
+	began     entry.Position // the store's end then
+	rereading rereading
+	readiness readiness
+	executed  atomic.Uint64 // the end of the graph's executed prefix, for reports
+	isCrowded atomic.Bool   // so many light tasks are ready or running that batches fill several cores
+	pages     pageBudget
+	searching sync.Mutex // for events
+	longRuns  longRuns
+	stalls    stalls
+	failed    chan error
+	unstored  chan struct{}
+	storeNow  chan struct{}
+	storing   []protocol.Result // storePrefix's scratch space
 
 	readingAhead chan struct{} // has an element for each piece of code that is being loaded ahead
 	// These have an element while a light run reads ahead, and a heavy one that is not yet among the long runs.
@@ -84,7 +84,7 @@ type Engine struct {
 // newEngine returns one that runs the entries after a stored position.
 func newEngine(ctx context.Context, h *Series, s *store.Store, stored entry.Position) *Engine {
 	e := &Engine{
-		Series: h, store: s, began: stored, readBefore: entry.Position(h.doubtedThrough.Load()),
+		Series: h, store: s, began: stored, rereading: h.doubts.next(stored, h.env.Network.Relays()),
 		outbox:    outbox{Outbox: runner.NewOutbox(stored)},
 		follower:  follower{hurry: make(chan struct{}, 1), overtaken: make(chan struct{}, 1), called: make(chan struct{}, 1), placed: stored == 0},
 		readiness: readiness{changed: make(chan struct{}, 1)},

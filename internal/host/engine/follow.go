@@ -196,7 +196,7 @@ type entryRequest struct {
 func (e *Engine) requestEntries(request *protocol.FollowRequest, patience time.Duration) *entryRequest {
 	ctx, cancel := context.WithCancel(e.ctx)
 	r := &entryRequest{sent: time.Now(), cancel: cancel, done: make(chan struct{})}
-	peers.Go(ctx, e.env.Network.Relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
+	peers.Go(ctx, e.relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
 		r.reply, r.err = reply, err
 		close(r.done)
 	})
@@ -436,7 +436,7 @@ func (e *Engine) fetchWatermarks() error {
 		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
 		sent := time.Now()
 		deafness := time.AfterFunc(deafAfter, func() { e.turnDeaf(request.Need) })
-		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, peers.Patience/2)
+		reply, err := peers.Ask(ctx, e.relays(), protocol.Follow, request, peers.Patience/2)
 		deafness.Stop()
 		cancel()
 		if rpc.CodeOf(err) == rpc.Pruned {

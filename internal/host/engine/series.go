@@ -38,8 +38,7 @@ type Series struct {
 	late    chan struct{}
 	code    *codecache.Cache
 	busy    struct{ receiving, storing atomic.Int64 } // for how long each serial loop has worked
-	// doubtedThrough is the watermark of the last engine that ended with ErrContradicted.
-	doubtedThrough atomic.Uint64
+	doubts  doubts
 }
 
 func newSeries(env *node.Env) *Series {

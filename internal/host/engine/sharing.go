@@ -161,7 +161,7 @@ func (e *Engine) takeResults(m *peers.Member, how poll) (got int, _ error) {
 		request.Told, request.Placements = runner.Sums(told), len(placed.Placements())
 		sent := time.Now()
 		ctx, cancel := context.WithTimeout(e.ctx, maxWait)
-		reply, err := peers.Ask(ctx, e.env.Network.Relays(), protocol.Follow, request, 4*BusyPatience)
+		reply, err := peers.Ask(ctx, e.relays(), protocol.Follow, request, 4*BusyPatience)
 		if cancel(); rpc.CodeOf(err) == rpc.Pruned {
 			return 0, err
 		} else if err != nil { // the runner may follow another side of a fork than the relays

@@ -37,6 +37,7 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/internal/sequencer/mover"
 )
@@ -112,8 +113,18 @@ func NewWithHistories(t *testing.T, groups, historyNodes, retentionSeconds int) 
 }
 
 func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
+	return startShape(t, runSequencer, cluster.Shape{Groups: groups + empty, History: historyNodes}, groups, retentionSeconds, store, edits...)
+}
+
+// NewWithRelay is New with a relay besides the sequencer's.
+func NewWithRelay(t *testing.T, groups, retentionSeconds int) *Rig {
+	return startShape(t, sequencer.Run, cluster.Shape{Groups: groups, Relays: 1}, groups, retentionSeconds, "")
+}
+
+func startShape(t *testing.T, runSequencer node.Role, shape cluster.Shape, groups, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
+	shape.Gateways, shape.Replicas = 1, 3
+	c := nodetest.New(t, shape)
 	c.File.Groups, c.File.RetentionSeconds, c.File.History.Store = groups, retentionSeconds, store
 	c.File.AbsentHostMiB = new(uint32) // so that a test can leave a host behind the log in seconds
 	for _, edit := range edits {
@@ -129,6 +140,7 @@ func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, re
 	for _, env := range c.StartAll(cluster.Sequencer, remote.WithReruns(runSequencer)) {
 		r.envs[env.Self.Name] = env
 	}
+	c.StartAll(cluster.Relay, relay.Run)
 	for _, env := range c.StartAll(cluster.History, history.Run) {
 		r.envs[env.Self.Name] = env
 	}
