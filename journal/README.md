@@ -113,6 +113,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [An explorer](explorer.md): an index of addresses from the claims.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
+- [A machine that keeps freezing](a-machine-that-freezes.md) loses the lead, or the lane.
 - [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 

@@ -90,6 +90,7 @@ type Lane struct {
 	finishing *remote.World
 	finisher  *finish.Finisher
 	position  atomic.Uint64 // the end of the log, as the finisher has last heard
+	hasRole   atomic.Bool   // likewise: the sequencers have given this node work
 
 }
 
@@ -129,7 +130,7 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 	})
 	remote.ServeReruns(env, c.Codes)
 	env.MeasureSpeed(ctx, func() entry.Position { return entry.Position(l.position.Load()) }, func() detector.Sample {
-		return detector.Sample{HasWork: l.finishing.HasWork() || slices.ContainsFunc(l.loops, (*predictor).hasWork)}
+		return detector.Sample{HasRole: l.hasRole.Load(), HasWork: l.finishing.HasWork() || slices.ContainsFunc(l.loops, (*predictor).hasWork)}
 	})
 	l.export()
 	return l
@@ -145,6 +146,7 @@ func (l *Lane) flushFinisher() time.Duration {
 		l.position.Store(uint64(l.finisher.Log().Head.Position))
 	}
 	log := l.finisher.Log()
+	l.hasRole.Store(log.Lane.Node == l.env.Self.Name || l.familiesIn(log) > 0)
 	return min(l.member.Flush(log.Lane, log.Division), l.finisher.Flush())
 }
 

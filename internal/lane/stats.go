@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
@@ -22,14 +23,16 @@ func (l *Lane) status() (status serial.Status) {
 
 // families counts those that this node has, unless it is named.
 func (l *Lane) families() (n int) {
-	l.finishing.Await(func() {
-		log := l.finisher.Log()
-		for _, share := range log.Division.Shares {
-			if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
-				n++
-			}
+	l.finishing.Await(func() { n = l.familiesIn(l.finisher.Log()) })
+	return n
+}
+
+func (l *Lane) familiesIn(log *predict.Log) (n int) {
+	for _, share := range log.Division.Shares {
+		if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
+			n++
 		}
-	})
+	}
 	return n
 }
 

@@ -95,7 +95,7 @@ func (s *sequencer) watchProgress() {
 // sampleSpeed times the write and the applier's task that are under way. Followers have the same ones as the leader, so the times can be compared.
 func (s *sequencer) sampleSpeed() detector.Sample {
 	writingSince, applyingSince := s.progress.writer.since.Load(), s.applier.pipeline.workingSince()
-	sample := detector.Sample{HasWork: applyingSince != 0 || len(s.applier.tasks) > 0 || len(s.Events) > 0}
+	sample := detector.Sample{HasRole: s.Leads.Load(), HasWork: applyingSince != 0 || len(s.applier.tasks) > 0 || len(s.Events) > 0}
 	for _, since := range [...]int64{writingSince, applyingSince} {
 		if since != 0 {
 			sample.Waited = max(sample.Waited, raftloop.Uptime()-time.Duration(since))

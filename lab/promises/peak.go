@@ -94,3 +94,33 @@ func sickMachines(s *stage) {
 		s.rest(3)
 	}
 }
+
+// freezes stops the leader's machine for 60 ms in every 300, then the lane's, and then those of all sequencers alike.
+func freezes(s *stage) {
+	freezing := fitful(paused, 60*time.Millisecond, 240*time.Millisecond)
+	for _, holder := range []func() []string{s.leader, s.lane} {
+		victim := holder()[0]
+		together(
+			func() { s.strike(minor(victim), freezing, 10) },
+			func() {
+				s.wait(anyBound)
+				s.keepOn(4, func() {
+					s.record.note("L1", holder()[0] != victim, "%s has its role, though it is %s", victim, freezing.what)
+					s.rest(0.2)
+				})
+			},
+		)
+		s.rest(3)
+	}
+	leader := s.leader()[0]
+	together(
+		func() { s.strike(minor(s.role(cluster.Sequencer)...), freezing, 10) },
+		func() {
+			s.keepOn(9, func() {
+				s.record.note("L1", s.leader()[0] == leader, "%s has lost the lead, though all sequencers freeze alike", leader)
+				s.rest(0.2)
+			})
+		},
+	)
+	s.rest(3)
+}

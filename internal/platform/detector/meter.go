@@ -14,6 +14,13 @@ const (
 	// One stop of the process fills at most so many slots, however long it is. It takes three stops to make a habit.
 	mostSlotsPerStop = 3
 
+	// A freeze is a stop of at least leastFreeze, in which the process did not run. Any process on a busy machine has shorter stops.
+	leastFreeze = 2 * SampleEvery
+	// A node is slow once freezes have taken freezesToBeSlow times Timeout, of all the slots' time.
+	freezesToBeSlow = 4
+	// A slot counts at most so much of that, so fewer freezes are never enough, however long they are.
+	mostFrozenPerSlot = freezesToBeSlow*Timeout/(freezesToBeSlow-1) - time.Millisecond
+
 	// ProbeWork is the CPU time of a probe. It is longer than the turns that a starved process gets, unless its stops show by themselves.
 	// It waits for Timeout on about a seventh of a core.
 	ProbeWork = 8 * time.Millisecond
@@ -23,7 +30,8 @@ const (
 	probeAfter = meterSlot / 5
 
 	// A node may be slow only while it has a role, and seem well as soon as it has lost that. So if it becomes slow
-	// again within relapseLasts, it counts as slow for that long. A role can't go round any faster.
+	// in the role again within relapseLasts, it counts as slow for that long while it is without the role. A role can't go round any faster.
+	// The role's holder is judged only by the present, or it would hand over after a trouble that all had shared.
 	relapseLasts = 30 * time.Second
 
 	// quickerBy is how many times shorter another node's waits must be for it to take over.
@@ -41,13 +49,18 @@ const (
 //   - how long the last probe waited. A probe is a fixed amount of work, which shows starvation however short the stops are.
 //     The node's own work could not: whichever node has the role has most of that, and so would seem the slowest on any busy machine.
 //
-// None of them grows with the load while the machine is well. The zero value is ready.
+// A machine that freezes now and then leaves most slots alone, and yet sets everybody's slowest waits. So the result is at least
+// a quarter of the time that was lost in freezes. That grows evenly with their number and length, so two machines that freeze alike never seem far apart.
+//
+// None of this grows with the load while the machine is well. The zero value is ready.
 type Meter struct {
 	slots   [meterSlots]time.Duration // as a ring
+	frozen  [meterSlots]time.Duration // likewise: the time that each lost in freezes
 	next    int                       // the index of the oldest
-	typical time.Duration             // their median, but see relapsedUntil
+	typical time.Duration             // the result, but see relapsedUntil
 
-	sampledAt time.Duration // 0 before the first sample
+	sampledAt  time.Duration // 0 before the first sample
+	sampledCPU time.Duration
 
 	watchedUntil  time.Duration // to become slow before then is a relapse
 	relapsedUntil time.Duration // until then the node counts as slow
@@ -57,15 +70,16 @@ type Meter struct {
 	probeWaited time.Duration // by that probe; 0 once there is no call for another
 
 	// These are of the slot that is open.
-	openedAt, cpuBefore    time.Duration
-	longest, longestStop   time.Duration
-	sampled, late, hadWork time.Duration // its gaps between samples, and two parts of those
+	openedAt, cpuBefore          time.Duration
+	longest, longestStop         time.Duration
+	sampled, late, hadWork, lost time.Duration // its gaps between samples, and three parts of those
 }
 
 // A Sample is the state of a node at one moment.
 type Sample struct {
 	Waited  time.Duration // by its oldest write, or the like, so far
 	HasWork bool          // its main loop is at work, or should be
+	HasRole bool          // it leads, or serves as a lane
 	CPU     time.Duration // that its process has used in all
 }
 
@@ -76,7 +90,11 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 	}
 	gap := now - m.sampledAt
 	m.longest, m.longestStop, m.sampledAt = max(m.longest, s.Waited), max(m.longestStop, gap-SampleEvery), now
-	m.sampled += gap
+	// A sample that waits behind the process's own work is late too, but then the process has used a core or more.
+	if hasRun := 4*(s.CPU-m.sampledCPU) >= 3*gap; !hasRun && gap-SampleEvery >= leastFreeze {
+		m.lost += gap - SampleEvery
+	}
+	m.sampled, m.sampledCPU = m.sampled+gap, s.CPU
 	if m.late += max(gap-SampleEvery, 0); s.HasWork {
 		m.hadWork += gap
 	}
@@ -92,13 +110,18 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		m.longest = max(m.longest, m.longestStop)
 	}
 	for range min(ended, mostSlotsPerStop) {
+		m.frozen[m.next], m.lost = min(m.lost, mostFrozenPerSlot), 0
 		m.slots[m.next], m.next = max(m.longest, m.probeWaited), (m.next+1)%meterSlots
 	}
 	m.openedAt, m.cpuBefore = m.openedAt+ended*meterSlot, s.CPU
 	m.longest, m.longestStop, m.sampled, m.late, m.hadWork = 0, 0, 0, 0, 0
 	sorted := m.slots
 	slices.Sort(sorted[:])
-	m.setTypical(now, sorted[meterSlots/2])
+	var frozen time.Duration
+	for _, lost := range m.frozen {
+		frozen += lost
+	}
+	m.setTypical(now, max(sorted[meterSlots/2], frozen/freezesToBeSlow), s.HasRole)
 }
 
 // WantsProbe reports whether the driver should now use ProbeWork of CPU time on one thread, and then call Probed.
@@ -111,14 +134,16 @@ func (m *Meter) Probed(now time.Duration, s Sample) {
 	m.Add(now, s)
 }
 
-func (m *Meter) setTypical(now, median time.Duration) {
-	if IsSlow(median) && !IsSlow(m.typical) && now < m.watchedUntil {
+func (m *Meter) setTypical(now, waited time.Duration, hasRole bool) {
+	becomesSlow := IsSlow(waited) && !IsSlow(m.typical)
+	if hasRole && becomesSlow && now < m.watchedUntil {
 		m.relapsedUntil = now + relapseLasts
 	}
-	if now < m.relapsedUntil {
-		median = max(median, min(m.typical, meterSlot))
+	isHeld := !hasRole && now < m.relapsedUntil
+	if isHeld {
+		waited = max(waited, min(m.typical, meterSlot))
 	}
-	if m.typical = median; IsSlow(median) {
+	if m.typical = waited; IsSlow(waited) && (hasRole || isHeld) {
 		m.watchedUntil = now + relapseLasts
 	}
 }

@@ -10,12 +10,20 @@ type machine func(since time.Duration) (runs bool, s Sample)
 
 func stopping(stops, every time.Duration, hasWork bool) machine {
 	return func(since time.Duration) (bool, Sample) {
-		return since%every >= stops, Sample{HasWork: hasWork, CPU: since / every * (every - stops)}
+		return since%every >= stops, Sample{HasWork: hasWork, CPU: since/every*(every-stops) + max(since%every-stops, 0)}
 	}
 }
 
 func syncing(takes time.Duration) machine {
 	return func(since time.Duration) (bool, Sample) { return true, Sample{Waited: since % takes} }
+}
+
+func inRole(on machine) machine {
+	return func(since time.Duration) (bool, Sample) {
+		runs, s := on(since)
+		s.HasRole = true
+		return runs, s
+	}
 }
 
 func well(time.Duration) (bool, Sample) { return true, Sample{} }
@@ -51,6 +59,9 @@ func TestASlowMachineShowsSoonAndIsForgivenSoon(t *testing.T) {
 		"the same in turns of 3 ms":                    stopping(57*ms, 60*ms, false),
 		"the same in turns of 0.1 ms, at work":         stopping(19*ms/10, 2*ms, true),
 		"long stops":                                   stopping(400*ms, 405*ms, false),
+		"two fifths of a core, in long turns":          stopping(60*ms, 100*ms, false),
+		"frozen for 60 ms in each 300":                 stopping(60*ms, 300*ms, false),
+		"frozen for 35 ms in each 100":                 stopping(35*ms, 100*ms, false),
 		"slow syncs":                                   syncing(400 * ms),
 		"a sync that hangs":                            syncing(time.Hour),
 	} {
@@ -73,8 +84,14 @@ func TestAWellMachineIsNeverSlow(t *testing.T) {
 		"a loop that waits for something else": func(time.Duration) (bool, Sample) { return true, Sample{HasWork: true} },
 		"one long pause":                       stopping(10*time.Second, time.Hour, false),
 		"a pause every second":                 stopping(200*ms, time.Second, false),
-		"two fifths of a core, in long turns":  stopping(60*ms, 100*ms, false),
-		"syncs of 30 ms":                       syncing(30 * ms),
+		"samples that wait behind its own work": func(since time.Duration) (bool, Sample) {
+			return since%(300*ms) >= 60*ms, Sample{HasWork: true, CPU: since}
+		},
+		"three long pauses": func(since time.Duration) (bool, Sample) {
+			return since > time.Second || since%(350*ms) >= 150*ms, Sample{}
+		},
+		"stops of 15 ms in each 50": stopping(15*ms, 50*ms, false),
+		"syncs of 30 ms":            syncing(30 * ms),
 	} {
 		var m Meter
 		now := time.Hour
@@ -89,9 +106,22 @@ func TestANodeThatIsSlowOnlyAtWorkDoesNotKeepGettingItBack(t *testing.T) {
 	var m Meter
 	now := time.Hour
 	for i, want := range []bool{false, true, true} {
-		m.run(&now, syncing(400*ms), true)
+		m.run(&now, inRole(syncing(400*ms)), true)
 		if took := m.run(&now, well, false); took == never || took > relapseLasts/2 != want {
 			t.Errorf("time %d: it is forgiven after %v", i+1, took)
+		}
+	}
+}
+
+func TestANodeThatNeverLosesARoleIsAlwaysForgivenSoon(t *testing.T) {
+	for name, as := range map[string]func(machine) machine{"the holder": inRole, "another": func(on machine) machine { return on }} {
+		var m Meter
+		now := time.Hour
+		for i := range 3 {
+			m.run(&now, as(syncing(400*ms)), true)
+			if took := m.run(&now, as(well), false); took == never || took > 1300*ms {
+				t.Errorf("time %d: %s is forgiven after %v", i+1, name, took)
+			}
 		}
 	}
 }

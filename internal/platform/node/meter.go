@@ -20,15 +20,19 @@ func (e *Env) MeasureSpeed(ctx context.Context, position func() entry.Position, 
 	e.Server.SetReporter(func() detector.Report {
 		return detector.Report{Position: position(), Waited: e.Network.OwnWait()}
 	})
+	sleep, cpu := time.Sleep, workers.CPUTime
+	if e.sleep != nil {
+		sleep, cpu = e.sleep, func() time.Duration { return 0 }
+	}
 	take := func() detector.Sample {
 		s := sample()
-		s.CPU = workers.CPUTime()
+		s.CPU = cpu()
 		return s
 	}
 	go func() {
 		var meter detector.Meter
 		for began := time.Now(); ctx.Err() == nil; {
-			time.Sleep(detector.SampleEvery)
+			sleep(detector.SampleEvery)
 			meter.Add(time.Since(began), take())
 			e.Network.SetOwnWait(meter.Waited())
 			if meter.WantsProbe(time.Since(began)) {

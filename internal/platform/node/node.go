@@ -49,6 +49,7 @@ type Env struct {
 	memoPath   string
 	logOfData  func(*Env) uint64
 	clockError func() time.Duration
+	sleep      func(time.Duration) // see Config.Sleep
 	roster     roster.Keeper
 	logTime    logTimeEstimate
 	notary     notaryBook

@@ -80,6 +80,8 @@ type Config struct {
 	Memo string
 	// ClockError, if set, is added to the wall clock.
 	ClockError func() time.Duration
+	// Sleep is for tests, which freeze a node with it. The meter then sleeps by it, and finds that the process uses no CPU time.
+	Sleep func(time.Duration)
 	// ClockSynchronised gives the answer of Env.ClockIsSynchronised. Without it, that is no.
 	ClockSynchronised func() bool
 	// Confirms is for tests. Questions on these topics count as answered at once.
@@ -134,7 +136,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, memoPath: c.Memo, logOfData: c.LogOfData,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, sleep: c.Sleep, memoPath: c.Memo, logOfData: c.LogOfData,
 		TagSeed: tagSeed,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity).Over(c.Sockets),

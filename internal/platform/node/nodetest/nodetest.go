@@ -41,6 +41,8 @@ type Cluster struct {
 	Path string
 	// ClockError, if set before a node starts, says how far its wall clock is ahead.
 	ClockError func(name string) time.Duration
+	// AwaitThaw, if set before a node starts, is called when its meter wakes. It blocks for as long as the node is to seem frozen.
+	AwaitThaw func(name string)
 	// Unsynchronised, if set before a node starts, says whether its kernel calls its clock so. Otherwise none does.
 	Unsynchronised func(name string) bool
 	// Unattended, if set before a lone sequencer starts, leaves its question after a restart to the test. Otherwise that gets a yes.
@@ -134,6 +136,9 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	}
 	if wrong := c.ClockError; wrong != nil {
 		config.ClockError = func() time.Duration { return wrong(name) }
+	}
+	if await := c.AwaitThaw; await != nil {
+		config.Sleep = func(d time.Duration) { time.Sleep(d); await(name) }
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	envs, done := make(chan *node.Env, 1), make(chan struct{})
