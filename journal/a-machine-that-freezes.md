@@ -44,7 +44,7 @@ The 51% is of seconds in which something else had the cores, or so it seems. Eac
 That hand-over was not traced. [Crowded cores caused some before](one-table-of-health.md#what-a-whole-run-of-the-promises-showed), too.
 
 ## Limits
-- A node that gets two fifths of a core in turns of 40 ms was borne before, and now counts as slow. A quota of CPU time does that to a container. If only the work of leading exhausts the quota, the lead goes round until each sequencer has relapsed, and then a few times in 30 s (reckoned).
+- A node that gets two fifths of a core in turns of 40 ms was borne before [on purpose](bug-244-a-lane-that-keeps-stopping.md#the-meter-and-a-lane-that-shares-its-core), and now counts as slow: it is worse than one that stops for 60 ms in 300. The test of a lane that shares its core now has stops of 15 ms, and stops of 60 ms of all nodes alike. A quota of CPU time does that to a container. If only the work of leading exhausts the quota, the lead goes round until each sequencer has relapsed, and then a few times in 30 s (reckoned).
 - Freezes that are shorter than about 25 ms, or that take less than about a seventh of the time, change nothing.
 - A process that keeps more than about five cores busy uses so much CPU time on either side of a freeze of 60 ms that some freezes are missed (reckoned). Nothing was measured at a high rate.
 

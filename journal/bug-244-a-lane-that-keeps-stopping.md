@@ -62,3 +62,5 @@ On real processes, under 400 mints a second, the lane was paused for 120 ms at a
 ## The meter, and a lane that shares its core
 As feared above, the meter moved a lane that was stopped for 60 ms in each 100: `TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved` saw two changes of lane. It now has the second fix's rule.
 A stop of under 100 ms counts only if stops took four fifths of its slot. That also applies to the sequencers' meters. It was not run on real processes.
+
+Such a lane [is now moved after all](a-machine-that-freezes.md), unless the others stop as much.

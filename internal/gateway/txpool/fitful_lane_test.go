@@ -8,6 +8,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // stutter has nodes run only for a moment after each pause, for some time.
@@ -65,11 +66,30 @@ func TestALaneThatKeepsStoppingBrieflyIsReplacedToo(t *testing.T) {
 	}
 }
 
+func TestALaneThatFreezesNowAndThenIsReplacedOnce(t *testing.T) {
+	n := startHot(t, setup{gateways: 2})
+	freezeFor := func(lasts time.Duration) protocol.Lane {
+		for end := n.now + lasts; n.now < end; n.pass(240 * ms) {
+			n.stutter(60*ms, ms, n.lane.node)
+		}
+		return n.gateways[0].Status().Lane
+	}
+	replaced := freezeFor(1800 * ms)
+	if later := freezeFor(10 * time.Second); replaced.Node == n.lane.name || later != replaced {
+		t.Errorf("the lane was %+v after 2 s, and later %+v", replaced, later)
+	}
+	n.until("the lane node is named again", 2500*ms, func() bool { return n.gateways[0].Status().Lane.Node == n.lane.name })
+}
+
 func TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved(t *testing.T) {
 	n := startHot(t, setup{gateways: 2})
 	before := n.gateways[0].Status().Lane
+	for range 400 {
+		n.stutter(15*ms, ms, n.lane.node)
+		n.pass(10 * ms)
+	}
 	for range 100 {
-		n.stutter(60*ms, ms, n.lane.node)
+		n.stutter(60*ms, ms, n.lane.node, n.gateways[0].node, n.gateways[1].node)
 		n.pass(40 * ms)
 	}
 	n.stutter(70*ms, 5*time.Second, n.lane.node, n.gateways[0].node, n.gateways[1].node)
