@@ -84,9 +84,9 @@ func TestALaneThatFreezesNowAndThenIsReplacedOnce(t *testing.T) {
 func TestALaneStaysIfItOnlySharesItsCoreOrAllAreStarved(t *testing.T) {
 	n := startHot(t, setup{gateways: 2})
 	before := n.gateways[0].Status().Lane
-	for range 400 {
-		n.stutter(15*ms, ms, n.lane.node)
-		n.pass(10 * ms)
+	for range 200 {
+		n.stutter(30*ms, ms, n.lane.node)
+		n.pass(20 * ms)
 	}
 	for range 100 {
 		n.stutter(60*ms, ms, n.lane.node, n.gateways[0].node, n.gateways[1].node)

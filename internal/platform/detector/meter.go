@@ -15,7 +15,7 @@ const (
 	mostSlotsPerStop = 3
 
 	// A freeze is a stop of at least leastFreeze, in which the process did not run. Any process on a busy machine has shorter stops.
-	leastFreeze = 2 * SampleEvery
+	leastFreeze = 4 * SampleEvery
 	// A node is slow once freezes have taken freezesToBeSlow times Timeout, of all the slots' time.
 	freezesToBeSlow = 4
 	// A slot counts at most so much of that, so fewer freezes are never enough, however long they are.
@@ -61,6 +61,7 @@ type Meter struct {
 
 	sampledAt  time.Duration // 0 before the first sample
 	sampledCPU time.Duration
+	slotCPU    time.Duration // that the process used in the last slot
 
 	watchedUntil  time.Duration // to become slow before then is a relapse
 	relapsedUntil time.Duration // until then the node counts as slow
@@ -90,8 +91,7 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 	}
 	gap := now - m.sampledAt
 	m.longest, m.longestStop, m.sampledAt = max(m.longest, s.Waited), max(m.longestStop, gap-SampleEvery), now
-	// A sample that waits behind the process's own work is late too, but then the process has used a core or more.
-	if hasRun := 4*(s.CPU-m.sampledCPU) >= 3*gap; !hasRun && gap-SampleEvery >= leastFreeze {
+	if m.isFreeze(gap, s.CPU-m.sampledCPU) {
 		m.lost += gap - SampleEvery
 	}
 	m.sampled, m.sampledCPU = m.sampled+gap, s.CPU
@@ -113,6 +113,7 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		m.frozen[m.next], m.lost = min(m.lost, mostFrozenPerSlot), 0
 		m.slots[m.next], m.next = max(m.longest, m.probeWaited), (m.next+1)%meterSlots
 	}
+	m.slotCPU = (s.CPU - m.cpuBefore) / ended
 	m.openedAt, m.cpuBefore = m.openedAt+ended*meterSlot, s.CPU
 	m.longest, m.longestStop, m.sampled, m.late, m.hadWork = 0, 0, 0, 0, 0
 	sorted := m.slots
@@ -122,6 +123,13 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		frozen += lost
 	}
 	m.setTypical(now, max(sorted[meterSlots/2], frozen/freezesToBeSlow), s.HasRole)
+}
+
+// isFreeze takes a gap between samples, and the CPU time that the process used in it. A sample is also late if it waits behind the
+// process's own work, or for a crowded core, but then other threads go on. A frozen process runs only just before the stop and just after.
+func (m *Meter) isFreeze(gap, used time.Duration) bool {
+	const runsFor = 3 * SampleEvery / 2
+	return gap-SampleEvery >= leastFreeze && used <= gap/8+m.slotCPU/(meterSlot/runsFor)
 }
 
 // WantsProbe reports whether the driver should now use ProbeWork of CPU time on one thread, and then call Probed.

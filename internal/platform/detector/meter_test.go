@@ -61,9 +61,13 @@ func TestASlowMachineShowsSoonAndIsForgivenSoon(t *testing.T) {
 		"long stops":                                   stopping(400*ms, 405*ms, false),
 		"two fifths of a core, in long turns":          stopping(60*ms, 100*ms, false),
 		"frozen for 60 ms in each 300":                 stopping(60*ms, 300*ms, false),
-		"frozen for 35 ms in each 100":                 stopping(35*ms, 100*ms, false),
-		"slow syncs":                                   syncing(400 * ms),
-		"a sync that hangs":                            syncing(time.Hour),
+		"the same, with eight cores at work": func(since time.Duration) (bool, Sample) {
+			runs, s := stopping(60*ms, 300*ms, true)(since)
+			s.CPU *= 8
+			return runs, s
+		},
+		"slow syncs":        syncing(400 * ms),
+		"a sync that hangs": syncing(time.Hour),
 	} {
 		var m Meter
 		now := time.Hour
@@ -90,8 +94,9 @@ func TestAWellMachineIsNeverSlow(t *testing.T) {
 		"three long pauses": func(since time.Duration) (bool, Sample) {
 			return since > time.Second || since%(350*ms) >= 150*ms, Sample{}
 		},
-		"stops of 15 ms in each 50": stopping(15*ms, 50*ms, false),
-		"syncs of 30 ms":            syncing(30 * ms),
+		"stops of 35 ms in each 100":           stopping(35*ms, 100*ms, false),
+		"samples that wait for a crowded core": func(since time.Duration) (bool, Sample) { return since%(300*ms) >= 60*ms, Sample{CPU: since * 2 / 5} },
+		"syncs of 30 ms":                       syncing(30 * ms),
 	} {
 		var m Meter
 		now := time.Hour
