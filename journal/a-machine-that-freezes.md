@@ -8,7 +8,7 @@ Followers and hosts have a hedge: somebody else answers for one that stops. The 
 ## The choice
 The meter's result is now at least **a quarter of the time lost in freezes** in those 1.5 s. So four freezes of 60 ms make a node slow. No message changed, and nor did the hand-over or the naming of the lane, which already compare that result.
 
-- A *freeze* is a sample that comes 20 ms late or more, while the process has used under three quarters of a core. A sample that only waits behind the process's own work is late too, and the leader has most of that.
+- A *freeze* is a sample that comes 40 ms late or more, while the process has used hardly more CPU time than it does in 15 ms. A sample that waits behind the process's own work, or for a crowded core, is late too, and the leader has most of that.
 - A slot counts at most 66 ms, so three pauses are never enough, however long.
 - The leader still needs most followers to be four times better.
 
@@ -17,6 +17,7 @@ The meter's result is now at least **a quarter of the time lost in freezes** in 
 | The fourth-longest stop of the 1.5 s | Not built. It jumps from 0 to 60 ms between three stops and four, so of machines that freeze alike, one would often seem far worse |
 | The time lost, less the two longest stops | Not built, for a milder form of the same fault at the start of a shared trouble |
 | A field of its own in the sequencers' messages | Not built. It would be a second comparison, and would do nothing for the lane |
+| 20 ms late, with under three quarters of a core used | Built first. Under overload it took waits for a core for freezes: those gaps between samples were mostly 30 to 50 ms long, with 6 to 30 ms of CPU time, and a follower reached 51 ms. Real freezes were about 60 ms or more, and nine in ten had at most 5 |
 | Lateness, whatever the CPU time | In the meter's test, a process that never stops working is slow after 0.96 s |
 | Pacing a follower that catches up (`catchup.go` of [the faster design](the-faster-design.md)) | Not needed here, and not tried |
 
@@ -29,7 +30,7 @@ Now only a node that has the role can relapse, and it is held only once it has l
 
 ## Figures
 A dev network on four cores of a busy machine: three sequencers, two gateways, a lane node, a round trip of 2 ms, and `hot-pool` at 300 tx/s. Each node was stopped by a signal for 60 ms, after 120 to 360 ms of running, for 7 s.
-The cells are shares of the waits **from 2 s after the first freeze**, in three alternating runs. Every receipt was checked.
+The cells are shares of the waits **from 2 s after the first freeze**, in three alternating runs. "After" is the first definition of a freeze, here and under overload. Every receipt was checked.
 
 | Frozen | Over 64 ms, before | After | Over 32 ms, before | After |
 |---|---|---|---|---|
@@ -44,9 +45,11 @@ The 51% is of seconds in which something else had the cores, or so it seems. Eac
 That hand-over was not traced. [Crowded cores caused some before](one-table-of-health.md#what-a-whole-run-of-the-promises-showed), too.
 
 ## Limits
-- A node that gets two fifths of a core in turns of 40 ms was borne before [on purpose](bug-244-a-lane-that-keeps-stopping.md#the-meter-and-a-lane-that-shares-its-core), and now counts as slow: it is worse than one that stops for 60 ms in 300. The test of a lane that shares its core now has stops of 15 ms, and stops of 60 ms of all nodes alike. A quota of CPU time does that to a container. If only the work of leading exhausts the quota, the lead goes round until each sequencer has relapsed, and then a few times in 30 s (reckoned).
-- Freezes that are shorter than about 25 ms, or that take less than about a seventh of the time, change nothing.
-- A process that keeps more than about five cores busy uses so much CPU time on either side of a freeze of 60 ms that some freezes are missed (reckoned). Nothing was measured at a high rate.
+- A node that gets two fifths of a core in turns of 40 ms was borne before [on purpose](bug-244-a-lane-that-keeps-stopping.md#the-meter-and-a-lane-that-shares-its-core), and now counts as slow: it is worse than one that stops for 60 ms in 300. The test of a lane that shares its core now has stops of 30 ms, and stops of 60 ms of all nodes alike. A quota of CPU time does that to a container. If only the work of leading exhausts the quota, the lead goes round until each sequencer has relapsed, and then a few times in 30 s (reckoned).
+- Freezes that are shorter than about 45 ms, or that take less than about a seventh of the time, change nothing.
+- Nothing was measured at a high rate.
+- **On crowded cores the probe misleads, as it did before.** With a load average of 140 to 200 on 32 cores, `sick` failed without this change (one run of one) and with it (two of two, and once with the first definition): a leader that was starved in short turns kept the lead for over 5 s. In one run the meters were logged. Sequencers that nobody harmed swung between 5 and 100 ms, all of it from the median, while their time lost in freezes was nearly always 0. So most followers seldom seemed quick at once.
+- `freezes` passed once, with the first definition. In its one run with the last, on that crowded machine, the frozen lane node had the lane at one look of about twenty. That was not traced.
 
 ## Tests
 `TestALeaderThatKeepsFreezingHandsOverOnce`, `TestFreezesChangeNoLeaderIfThatWouldNotHelp` and `TestEarlierFreezesOfAllDelayNoHandOver` run sequencers on the fake clock, where only their meters freeze. The scenario `freezes` stops real processes.
