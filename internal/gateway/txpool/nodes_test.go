@@ -507,11 +507,16 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 	})
 }
 
-func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (g *gateway) Replicas(entry.Group) int { return 3 }
+
+func (g *gateway) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	n := g.n
 	g.ask(others, nil, func() func() {
 		reached := n.watermark()
-		if int(reached) == len(n.log) {
+		if max(replica, 0) < n.slowReplicas {
+			reached = n.slowWatermark()
+		}
+		if int(reached) == len(n.log) || n.keepsUp != nil && n.keepsUp(group) {
 			reached = entry.Forever
 		} else if n.hostsJump != 0 {
 			reached -= reached % n.hostsJump
@@ -519,7 +524,7 @@ func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply,
 		if n.down[group] {
 			return func() { done(nil, errors.New("no host answers")) }
 		}
-		reply := &protocol.ProgressReply{Light: reached, Heavy: reached}
+		reply := &protocol.ProgressReply{Light: reached, Heavy: reached, Taken: entry.Forever}
 		if n.logReachesHosts != 0 {
 			reply.Taken = reached
 		}
