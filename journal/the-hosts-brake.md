@@ -51,8 +51,10 @@ All shared four cores with other tests, so the hosts' speed differs from run to 
 | The same, but a replica that has all that it was offered repeats its runner | 1,381 ± 649; 106 | 7.5 | 2.01 |
 | The same | 1,972 ± 821; 218 | 3.3 | 0.19 |
 | **As built:** first transactions are mostly not held | 1,669 ± 870; 147 | 4.3 | 0.94 |
+| As built | 1,412 ± 913; 0 | 9.0 | 1.15 |
 
-**So it is steadier, but not steady.** No second is empty, yet some have a tenth of the mean. In a trace of such a dip the hosts themselves stood still:
+**So under this fault it is only a little steadier, and misses its aim.** One second in five runs with honest reports was empty, and each run with windows had some. But dips to a tenth of the mean remain, and **the others' worst second is worse than before,** which we did not trace.
+In a trace of one dip the hosts themselves stood still:
 each gave up the role of runner for being slow, and a replica that fell seconds behind stopped following the log to copy a peer. Under an overload of all three, both only add work.
 A fetch that takes 250 ms also still makes the group suspected, which parks its load for a moment. Those are the next things to mend.
 
@@ -63,6 +65,12 @@ A fetch that takes 250 ms also still makes the group suspected, which parks its 
 
 So one frozen replica caused no stop-and-go before either, and it still costs the slowest percent something, which we did not trace. Only the scripted network shows a gain from the middle replica.
 Both runs of the rate may have been made before the last changes to it.
+
+**A full machine,** with 7,000 tx/s offered for 12 s and no fault, in three alternating pairs: the windows carried 5,299, 3,648 and 2,946 tx/s, and the rate 4,660, 3,404 and 3,250.
+The other tests' load changed too much for that to show a cost, or to rule one out. In the last two pairs the brake held back about 2% of the transactions, and the windows none. Time this on a quiet machine.
+
+The scenario `slow-hosts` starves one replica, and then all three. It passed its one run, but its own clients are too few to bring the brake on: that needs `-workload` and `-rate`, which we did not try.
+In the simulation, only `TestGatewaysBrakeForSlowHosts` reaches it.
 
 ## What failed
 - **The rate alone,** with the hosts' old reports, changed nothing on real processes: 0 to 3,935 receipts a second, against 0 to 3,697. The brake hardly came on. Gateways learned of the lag only when witnesses stopped, parked everything, and then let it all go.
@@ -75,6 +83,7 @@ Both runs of the rate may have been made before the last changes to it.
 
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
+- A shard that sends a group little asks it only every 1.2 s, so it is slow to brake.
 - A held transaction is run twice at its gateway.
 - Shares are equal within a shard. A client that uses more gateways gets more.
 - A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.

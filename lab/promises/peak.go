@@ -74,7 +74,7 @@ var slowSyncs = mishap{what: "syncs take 400 ms", silent: true, do: func(s *stag
 	s.board.Set(names, func(c *fault.Condition) { c.SyncsTake = 0 })
 }}
 
-// slowHosts starves one replica of the pool's group, and then all three, so that the gateways' brakes have to hold its load.
+// slowHosts starves one replica of the pool's group, and then all three. It takes a -workload to bring the gateways' brakes on.
 func slowHosts(s *stage) {
 	g := s.homes[s.pool]
 	s.strike(minor(s.group(g)[0]), starved(20*time.Millisecond), 8)

@@ -6,7 +6,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// slowLap is half the wait at which gateways begin to hold work back. Once they do, a slow runner's lag grows no further.
+// slowLap is well under the wait at which gateways begin to hold work back. Once they do, a slow runner's lag grows no further.
 const slowLap = 100 * time.Millisecond
 
 // A Pace tells a runner that is too slow for its group from one that has only been paused, or has taken over a backlog.
