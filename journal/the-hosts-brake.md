@@ -53,7 +53,7 @@ All shared four cores with other tests, so the hosts' speed differs from run to 
 | **As built:** first transactions are mostly not held | 1,669 ± 870; 147 | 4.3 | 0.94 |
 | As built | 1,412 ± 913; 0 | 9.0 | 1.15 |
 
-**So under this fault it is only a little steadier, and misses its aim.** One second in five runs with honest reports was empty, and each run with windows had some. But dips to a tenth of the mean remain, and **the others' worst second is worse than before,** which we did not trace.
+**So under this fault it is only a little steadier, and misses its aim.** Of five runs with honest reports, one had an empty second, as each run with windows had. But dips to a tenth of the mean remain, and **the others' worst second is worse than before,** which we did not trace.
 In a trace of one dip the hosts themselves stood still:
 each gave up the role of runner for being slow, and a replica that fell seconds behind stopped following the log to copy a peer. Under an overload of all three, both only add work.
 A fetch that takes 250 ms also still makes the group suspected, which parks its load for a moment. Those are the next things to mend.
