@@ -41,6 +41,8 @@ The cells are shares of the waits **from 2 s after the first freeze**, in three 
 
 The 51% is of seconds in which something else had the cores, or so it seems. Each run after the change had one hand-over, within 2 s of the leader's first freeze, and none while all froze. In the last row, the followers' reports now make others ask them last; whether that explains the gain was not traced.
 
+With the last definition there were only two runs, on cores so crowded that 43% and 13% of waits passed 64 ms with nothing frozen. Their waits say nothing. In both the frozen leader had lost the lead when it was looked for, after 2 s. They had three hand-overs and one, so two were needless, and were not traced.
+
 **Under overload,** with 3,000 transactions in flight on those four cores for about 15 s, two runs each had 0 and 0 hand-overs before, and 1 and 0 after. The lane's term reached 7 and 9 before, and 4 and 7 after. They carried 5,300 and 5,400 tx/s before, and 5,300 and 6,200 after.
 That hand-over was not traced. [Crowded cores caused some before](one-table-of-health.md#what-a-whole-run-of-the-promises-showed), too.
 
