@@ -34,3 +34,33 @@ On the fake clock, with three drops of 200 mints a second each, three gateways a
 | A lane hears no host | 904 ms | 22 ms | 1 to 5 |
 
 The scenario `shared-lanes` passed on four cores, with a longest wait of 1.3 s. An earlier run, on cores that other tests used too, broke L3 with waits of 3.3 s that had begun before the first fault, and S8 once.
+
+### `peak` on one machine
+32 cores, with 8 groups, 2 gateways, 2 forerunners and 2 ms for each round trip. A cold start, then 8 s at each rate, with every receipt checked: none was wrong or failed. The short path was still in, so over half of the load went through lanes.
+Cells have three alternating runs, in their order. µs are for each transaction of the whole load. The machine's host took 1 to 193 s of CPU time from a run, so **the waits are not comparable**; it took least from the third runs.
+
+| 24,000 tx/s offered | Before, one lane | Now, one lane | Now, three lanes |
+|---|---|---|---|
+| The busiest lane, µs | 113, 100, 103 | 103, 103, 103 | **52, 60, 53** |
+| All lanes, µs | the same | the same | 150, 164, 143 |
+| All nodes, µs | 1,175, 1,012, 1,007 | 1,056, 1,024, 1,024 | 1,071, 1,157, 1,048 |
+| The busiest loop's time | 47%, 45%, 44% | 43%, 42%, 45% | 27%, 25%, 26% |
+| Void | 0.37%, 0.30%, 0.26% | 0.27%, 0.30%, 0.38% | **0.64%**, 0.48%, 0.35% |
+| Carried, tx/s | 18,000, 23,600, 23,800 | 20,300, 20,700, 23,800 | 21,700, 18,800, 22,700 |
+| p99, ms | 3,724, 245, 99 | 1,975, 1,368, 158 | 1,269, 3,496, 1,024 |
+
+| 12,000 tx/s | Before, one lane | Now, one lane | Now, three lanes |
+|---|---|---|---|
+| The busiest lane, µs | 162, 177, 177 | 159, 164, 179 | 100, 101, 102 |
+| Void | 0.32%, 0.33%, 0.23% | 0.29%, 0.39%, 0.33% | 0.46%, 0.38%, 0.25% |
+| p50, ms | 44, 25, 23 | 38, 34, 25 | 37, 39, 28 |
+| p99, ms | 141, 71, 77 | 129, 145, 80 | 167, 144, 101 |
+
+**The goal of 30 µs for each lane is missed, and that of 0.5% void was missed in one run of six.** Three lanes halve the busiest one's work, and do not cut it to a third.
+
+- **The division is even, and seldom changes.** The lanes took 17 to 22 s of CPU time each. There were 17 to 31 moves of a family in each run, including the first division.
+- **A lane has a large cost that does not divide.** All three together take 1.4 to 1.6 times what one does. Each follows all updates, and has its own requests and wake-ups in smaller batches. We did not profile that.
+- **The cost falls with the rate,** since the busiest lane took 1.1 to 1.2 cores at both. This machine is full at 24,000, so it can't show what a lane takes at 100,000.
+- **Three lanes gave no better waits here, and in the quietest run worse ones.** One lane was not the limit, and two more took cores from the rest. We did not find how much of that is nonces or inputs that cross lanes.
+- **Most voids were in one lane,** which had mostly the short path: 558 to 953, beside 96 to 342 in each other. It probably had the pool, whose users' balances another lane writes. That is not traced.
+- With one lane the CPU time is as before. The runs are too noisy to say the same of the waits.
