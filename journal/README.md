@@ -84,6 +84,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys. †
 - [Which gateway predicts what](leases.md): leases, and why they merged too much. †
+- [Steady calls skip the lane](steady-calls.md): permits that samples renew, and a window that all of a gateway's clients share.
 - [Which keys are hot](hot-keys.md), and why a backlog must not change that.
 - [Taking the readers off the leader](the-feed.md): pages of updates that are encoded once, heads through relays, and gathered witnesses.
 - [Telling gateways what the others write](updates.md): a feed of updates, in place of three rules that guessed.

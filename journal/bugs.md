@@ -502,7 +502,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | fixed |
 | [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
 | [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
-| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep others' calls off the short path, and in one loop | a [known issue](../docs/known-issues.md) |
+| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep a contract's calls in the lane, and others' in one loop | a [known issue](../docs/known-issues.md) |
 | [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
 | [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/division -run ComeTogether` |
 | [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |

@@ -54,6 +54,18 @@ So only the counts speak for the rule, and it may cost some voids and some rate.
 **Past the ceiling the rule does not help.** With 400 groups on separate machines and a backlog of seconds, 92% of `peak` and 85% of `steady` went through the lane. The causes were not separated.
 Most senders then have several nonces waiting. And a full lane lengthens the mean flight, which makes more keys hot. Measuring only the flights of gateways' attempts is the next thing to try.
 
+## A blame that outlasted the writes
+
+A key that had spoiled a prediction was hot for two minutes, for readers as for writers. A set-up writes the stablecoin's implementation slot once, and every payment reads it. If that write raced a prediction, 91 to 99% of `peak` went through the lane, as [on 400 groups](where-the-time-goes.md).
+
+| Option | Why not (reasoned) |
+|---|---|
+| Let the whole blame lapse a second after the last write | A price that is set every ten seconds would spoil a chain each time, since its writer would pass the lane by |
+| Count the diverted calls, as for a blamed contract | Each gateway would still divert 10,000, which at a low rate is the whole two minutes |
+| **Writers go to the lane for two minutes; readers only for a second after the blame, or after a write** | Chosen. A reader can be misled only by a write, and each write renews it |
+
+`TestAKeyThatWasBlamedSendsOnlyItsWritersToTheLaneOnceItIsQuiet` fails without it.
+
 ## A fixed limit
 
 The rule above is gone. On a busy log a key is now hot at about 100 writes a second, whatever the flights are, so a backlog makes no key hot. A contract's fixed variables are hot at thirty on any log:

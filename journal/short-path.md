@@ -1,5 +1,7 @@
 # The short path, and several loops
 
+The short path is gone: [steady calls now skip the lane](steady-calls.md).
+
 ## The problem
 
 [The lane's loop was the network's ceiling](first-run-of-the-new-path.md): 33,000 tx/s of `peak` on 208 cores, at 22 to 40 µs for each offer. The budget is 6 µs for each transaction of the whole load. Shaving the loop [had failed twice](lane-workers.md#what-failed).
@@ -8,7 +10,7 @@ The lane does two things. It *predicts* claims on the right state, and it *finis
 
 ## What we built
 
-**The short path** ([short.go](../internal/lane/serial/short.go)) submits the gateway's own claims, in the sender's order. It has no prediction, cells or repair. At any trouble, a job leaves it and is predicted.
+**The short path** submits the gateway's own claims, in the sender's order. It has no prediction, cells or repair. At any trouble, a job leaves it and is predicted.
 
 | Question | Answer | Why not otherwise |
 |---|---|---|

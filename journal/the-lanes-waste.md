@@ -17,7 +17,7 @@ Unless it says otherwise, a figure here is of a single run on five cores of a ve
 | Protocols with the same users met on a balance by chance, and were joined and parted again and again | A link needs a share of the calls. A family stays for two seconds | 103 moves became 44 |
 | An attempt could leave in its block's last millisecond. Each that came late took a round trip's worth of attempts with it | A margin, from the delays that attempts have lately had | Scripted: 15 turned down became 0 |
 | A bot reads many pairs, so no single pair was charged for its misses. Their swaps took the short path unseen | Each contract whose fixed variables have changed is charged | Not measured alone |
-| **Bug 377.** A swap that waited past a second's end was predicted, so a backlog fed itself | One prediction that fits speaks for the others: [seconds.go](../internal/lane/serial/seconds.go) | Scripted: 500 predictions became 45 |
+| **Bug 377.** A swap that waited past a second's end was predicted, so a backlog fed itself | One prediction that fits speaks for the others: seconds.go | Scripted: 500 predictions became 45 |
 | Every call that reverts was predicted. That is a tenth of `hot-pool` | Such calls have shapes too | Scripted: 500 became 125 |
 | The 1.4% of swaps that are near their limits put their pool in debt | A call that failed at its gateway costs an eighth as much. A steady shape is not charged for a miss on loose values | On 32 cores, 60% of `peak`'s swaps had been predicted. Afterwards, on five, about 20% were |
 | **Bug 378.** After one call that reverted, a busy sender was predicted for as long as it had jobs | That lasts for 1,024 nonces, and only if the wait has helped | `one-sender`: 3.6 runs and 47 µs of the lane became 2.2 and 31 |

@@ -221,6 +221,10 @@ func (p *predictor) Reserve(keys []entry.Key) {
 	p.lane.finishing.Post(func() { p.lane.finisher.Reserve(keys) })
 }
 
+func (p *predictor) Recall(keys []entry.Key) {
+	p.lane.finishing.Post(func() { p.lane.finisher.Recall(keys) })
+}
+
 func (p *predictor) Report(gateway string, report *protocol.ReportRequest) {
 	env := p.lane.env
 	if gateway == env.Self.Name {

@@ -45,8 +45,6 @@ func (all Workers) Start(i int, run func(serial.Lap), done func()) {
 	all[i].trains <- train{run, done}
 }
 
-func (Workers) Spare(run func()) { workers.Go(run) }
-
 // Busy returns how long a worker has been at work.
 func (all Workers) Busy(i int) time.Duration { return time.Duration(all[i].busy.Load()) }
 

@@ -46,6 +46,7 @@ func (g *gateways) prepare(request []offer) []protocol.Offered {
 			run = c.run(o.message)
 		}
 		o.Keys, o.Run, o.Verified = make(entry.Claims, len(c.witnesses)), run.Summary(), run.Verified
+		o.Run.Shape = run.Shape(&evm.Tx{Message: *o.message})
 		for k := range run.Result.Accesses {
 			access := &run.Result.Accesses[k]
 			o.Keys[k] = entry.Claim{Key: access.Key, Write: predict.Writes(access), Witness: c.witnesses[k]}

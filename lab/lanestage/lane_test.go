@@ -91,7 +91,7 @@ func measure(b *testing.B, config workload.Config, part string) {
 	share(c.Runs, "%on-loop")
 	share(c.RunsAhead-c.Stood, "%wasted")
 	share(c.Reruns, "%reruns")
-	share(c.Short, "%short")
+	share(c.Steady, "%steady")
 	share(c.Voids, "%void")
 }
 
@@ -260,6 +260,8 @@ func (s *predictor) Submit(attempts []*finish.Attempt) {
 }
 
 func (s *predictor) Reserve([]entry.Key) {}
+
+func (s *predictor) Recall([]entry.Key) {}
 
 func (s *predictor) Lap(uint64) time.Duration {
 	before := s.lapAt

@@ -122,6 +122,8 @@ func (g *gateway) addMarks() {
 	marks["pool misses a block"] += int(c.Late)
 	marks["pool retries a void attempt"] += int(c.Voids)
 	marks["pool offers a transaction"] += int(c.Offers)
+	marks["pool skips the lane"] += int(c.Skipped)
+	marks["pool has a steady call void"] += int(c.SteadyVoids)
 	marks["pool keeps a chain at its gateway"] += int(c.Stayed)
 	marks["pool has a result from the gateway of the original"] += int(c.Joined)
 	marks["pool adopts an orphan"] += int(c.Adopted)

@@ -165,8 +165,7 @@ func (l *lane) addMarks() {
 	marks := l.w.report.Marks
 	marks["lane finishes a transaction in another loop"] += int(c.Finished - l.loops[0].serial.Counts.Finished)
 	marks["lane finishes a transaction"] += int(c.Finished)
-	marks["lane takes the short path"] += int(c.Short)
-	marks["lane has a void on the short path"] += int(c.ShortVoids)
+	marks["lane recalls steady writers"] += int(c.Recalls)
 	marks["lane goes ahead on a guess"] += int(c.Guesses)
 	marks["lane runs a transaction ahead"] += int(c.RunsAhead)
 	marks["lane keeps a run that was made ahead"] += int(c.Stood)
@@ -218,6 +217,11 @@ func (o *serialLoop) Reserve(keys []entry.Key) {
 	o.loop.later(func() { l.finishing.post(func() { l.finisher.Reserve(keys) }) })
 }
 
+func (o *serialLoop) Recall(keys []entry.Key) {
+	l := o.lane
+	o.loop.later(func() { l.finishing.post(func() { l.finisher.Recall(keys) }) })
+}
+
 func (o *serialLoop) Lap(gas uint64) time.Duration {
 	if gas > 0 {
 		o.loop.charge(o.w.timeOf(gas))
@@ -250,8 +254,6 @@ type laneTrain struct {
 }
 
 func (k *laneWorkers) Count() int { return len(k.trains) }
-
-func (k *laneWorkers) Spare(run func()) { k.loop.node.after(runTime, run) }
 
 func (k *laneWorkers) Start(worker int, run func(serial.Lap), done func()) {
 	trains := &k.trains[worker]

@@ -110,7 +110,7 @@ func TestBurstThatReadsTheBlockEndsWhileTheLoadGoesOn(t *testing.T) {
 func TestSavedTransactionEndsWhileOtherLoopsMoveItsKeys(t *testing.T) {
 	t.Parallel()
 	const lasts = 4 * time.Second
-	marks := map[string]int{"lane reserves a transaction's keys": 0, "lane takes the short path": 0}
+	marks := map[string]int{"lane reserves a transaction's keys": 0, "pool skips the lane": 0}
 	for seed := uint64(1); seed <= 2; seed++ {
 		w := scripted(seed, healthy)
 		w.shards, w.cores, w.gasTime, w.waiting, w.laneLoops, w.penalty = 1, 4, 5*time.Nanosecond, 100_000, 4, 4

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/attempt/rerun"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
@@ -21,16 +22,44 @@ func (p *Panel) Open(c *Case) (expected int) {
 	}
 	c.expected = c.expecting[:0]
 	for _, l := range p.forerunners {
-		switch lag := l.lag(now); {
+		switch {
 		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && l.Machine == p.roster.Self.Machine:
-		case l.isUp() && !l.isBehind && lag <= p.caller.Patience()+protocol.RunsPatience:
+		case p.runsAhead(l, now):
 			c.expected = append(c.expected, l)
 			l.want(c, c.Detail)
-		case now >= l.probeAt && l.open.Len() == 0 && !l.hasWanted():
+		case l.mayBeProbed(now):
 			l.want(c, c.Detail)
 		}
 	}
 	return len(c.expected)
+}
+
+func (p *Panel) runsAhead(l *link, now time.Duration) bool {
+	return l.isUp() && !l.isBehind && l.lag(now) <= p.caller.Patience()+protocol.RunsPatience
+}
+
+func (l *link) mayBeProbed(now time.Duration) bool {
+	return now >= l.probeAt && l.open.Len() == 0 && !l.hasWanted()
+}
+
+// HasForerunners reports whether two keep up, as it takes to tell a case its inputs.
+func (p *Panel) HasForerunners() bool {
+	count, now := 0, p.clock.Now()
+	for _, l := range p.forerunners {
+		if p.runsAhead(l, now) {
+			count++
+		}
+	}
+	return count >= 2
+}
+
+// Probe asks the forerunners that are behind about an entry that has no case here, unless they are being asked anyway.
+func (p *Panel) Probe(position entry.Position) {
+	for _, l := range p.forerunners {
+		if l.isBehind && l.mayBeProbed(p.clock.Now()) {
+			l.want(&Case{Position: position, isVoided: true}, protocol.SumOnly)
+		}
+	}
 }
 
 func (l *link) want(c *Case, detail protocol.Detail) {

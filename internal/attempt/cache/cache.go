@@ -21,8 +21,10 @@ const (
 	versions      = 1 << 15
 	sitesPerShard = 256
 
-	// A key stays hot for so long after a write that has found it so, and after it has spoiled a prediction.
-	hotFor             = time.Second
+	// A key stays hot for hotFor after a write that has found it so.
+	hotFor = time.Second
+	// For misleadingFor after a key has spoiled a prediction, its writers go to the lane, and each of their writes makes it hot.
+	// Its readers have nothing to fear between those, and may be all the network's traffic.
 	misleadingFor      = 2 * time.Minute
 	misleadingPerShard = 64
 	// A whole contract stays hot only until it has sent so many of this node's transactions to the lane that had no other reason to go.
@@ -31,6 +33,8 @@ const (
 	// ReservedFor is how long a key counts as reserved after the last news of that. A shard has room for its part of several transactions' keys.
 	ReservedFor      = time.Second
 	reservedPerShard = 512
+	// A recalled key is as one whose reservation has only RecalledFor left. That sends its writers to the lane, and no lane stops them for it.
+	RecalledFor = ReservedFor / 3
 )
 
 // Codes holds code by its hash. It must be safe for concurrent use.
@@ -122,41 +126,61 @@ type Known struct {
 
 	Writer entry.Position // the last entry that was heard to claim a write
 	Hot    bool
+	// Misleading means that a write of the key has lately spoiled a prediction.
+	Misleading bool
 }
+
+// IsHotFor reports whether the key is hot for a call that reads it, or writes it too.
+func (k *Known) IsHotFor(writes bool) bool { return k.Hot || writes && k.Misleading }
 
 // IsBeingWritten reports whether an entry that writes the key has yet to be settled.
 func (k *Known) IsBeingWritten() bool { return k.Writer > k.ValueAt }
 
 // Look returns what is known of a key. A goroutine that looks often uses a View.
 func (c *Cache) Look(k *entry.Key, tag uint64) (known Known) {
-	known.Hot = c.look(k, tag, &known) > c.time()
+	c.look(k, tag, &known).apply(&known, c)
 	return known
 }
 
-// look sets all but known.Hot.
-func (c *Cache) look(k *entry.Key, tag uint64, known *Known) (hotUntil time.Duration) {
+// expiries say until when a key is Hot and Misleading.
+type expiries struct{ hot, misleading time.Duration }
+
+func (e expiries) apply(known *Known, c *Cache) {
+	if e != (expiries{}) {
+		now := c.time()
+		known.Hot, known.Misleading = e.hot > now, e.misleading > now
+	}
+}
+
+// look sets all of known that does not expire.
+func (c *Cache) look(k *entry.Key, tag uint64, known *Known) (until expiries) {
 	s := &c.shards[tag%shards]
 	s.Lock()
 	defer s.Unlock()
-	*known, hotUntil = Known{}, s.misleadingUntil[tag]
+	blamedUntil, isBlamed := s.misleadingUntil[tag]
+	*known, until.misleading = Known{}, blamedUntil
+	isWholeContract := isBlamed && k.Kind == entry.Code // whose slots are what is written. See NoteDiverted
+	if isWholeContract {
+		until.hot = blamedUntil
+	}
 	if k.Kind == entry.Code {
 		if w := s.code.find(k, tag); w != nil {
 			*known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w.Witness, Witnessed: true}
-			return hotUntil
+			return until
 		}
 	}
 	if w := s.witnesses.find(k, tag); w != nil {
 		*known = Known{Value: w.Value, ValueAt: w.AsOf, Seen: true, Witness: w.Witness, Witnessed: true}
 	}
 	if g := s.guesses.find(tag); g != nil {
-		if known.Writer = g.writer; !g.isMild || IsVariable(k) {
-			hotUntil = max(hotUntil, g.hotUntil.time())
+		if known.Writer = g.writer; !isWholeContract && (!g.isMild || IsVariable(k)) {
+			until.hot = g.hotUntil.time()
 		}
 		if g.valueAt > known.ValueAt {
 			known.Value, known.ValueAt, known.Seen = g.value, g.valueAt, true
 		}
 	}
-	return hotUntil
+	return until
 }
 
 // Witness takes a host's word on a key. A hash of code must be as of entry.Forever.
@@ -217,9 +241,6 @@ func (e *expiring) note(tag uint64, now, lasts time.Duration, room int) {
 
 // IsReserved reports whether a lane has lately asked for the writers of a key.
 func (c *Cache) IsReserved(k *entry.Key) bool { return c.WasReserved(k, ReservedFor) }
-
-// HasReserved reports whether IsReserved may be true of any key.
-func (c *Cache) HasReserved() bool { return c.reservedUntil.Load() > int64(c.time()) }
 
 // WasReserved is IsReserved for news that is younger than an age, of ReservedFor at most.
 func (c *Cache) WasReserved(k *entry.Key, within time.Duration) bool {

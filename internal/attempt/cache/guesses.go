@@ -44,6 +44,9 @@ func (g *guess) replace(with guess) {
 	g.news = with.news
 }
 
+// makeHot has a key be hot for hotFor, whatever its heat.
+func (g *guess) makeHot(now time.Duration) { g.hotUntil, g.isMild = momentOf(now+hotFor), false }
+
 func (g *guess) learn(value common.Hash, asOf entry.Position) {
 	if asOf >= g.valueAt {
 		g.value, g.valueAt = value, asOf

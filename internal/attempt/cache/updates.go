@@ -2,6 +2,7 @@ package cache
 
 import (
 	"sync"
+	"time"
 
 	"weft.dev/weft/internal/model/entry"
 )
@@ -54,6 +55,9 @@ func (c *Cache) hear(u *entry.Update) {
 		if c.hearer.countClaim(g, u.Position) {
 			g.hotUntil = momentOf(c.time() + hotFor)
 		}
+		if len(s.misleadingUntil) > 0 && s.misleadingUntil[u.Tag] > c.time() {
+			g.makeHot(c.time())
+		}
 	case entry.Ordered:
 		s.guesses.findOrAdd(u.Tag).writer = u.Position
 	case entry.Written:
@@ -64,9 +68,16 @@ func (c *Cache) hear(u *entry.Update) {
 		}
 	case entry.Misleading:
 		s.misleadingUntil.note(u.Tag, c.time(), misleadingFor, misleadingPerShard)
+		s.guesses.findOrAdd(u.Tag).makeHot(c.time())
 	case entry.Reserved:
-		now := c.time()
-		s.reservedUntil.note(u.Tag, now, ReservedFor, reservedPerShard)
-		c.reservedUntil.Store(int64(now + ReservedFor))
+		c.reserve(s, u.Tag, ReservedFor)
+	case entry.Recalled:
+		c.reserve(s, u.Tag, RecalledFor)
 	}
+}
+
+func (c *Cache) reserve(s *shard, tag uint64, lasts time.Duration) {
+	now := c.time()
+	s.reservedUntil.note(tag, now, max(lasts, s.reservedUntil[tag]-now), reservedPerShard)
+	c.reservedUntil.Store(max(c.reservedUntil.Load(), int64(now+lasts)))
 }

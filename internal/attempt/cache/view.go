@@ -1,8 +1,6 @@
 package cache
 
 import (
-	"time"
-
 	"weft.dev/weft/internal/model/entry"
 )
 
@@ -16,11 +14,11 @@ type View struct {
 }
 
 type seen struct {
-	tag      uint64 // no key's is zero
-	version  uint32
-	key      entry.Key
-	known    Known
-	hotUntil time.Duration
+	tag     uint64 // no key's is zero
+	version uint32
+	key     entry.Key
+	known   Known
+	until   expiries
 }
 
 // NewView returns a view, which is not safe for concurrent use.
@@ -35,8 +33,8 @@ func (v *View) Look(k *entry.Key, tag uint64) Known {
 	// The version is read before the lock is taken, so a change in between only makes the next Look ask again.
 	if version := c.versions[tag%versions].Load(); s.tag != tag || s.version != version || s.key != *k {
 		s.tag, s.version, s.key = tag, version, *k
-		s.hotUntil = c.look(k, tag, &s.known)
+		s.until = c.look(k, tag, &s.known)
 	}
-	s.known.Hot = s.hotUntil != 0 && s.hotUntil > c.time()
+	s.until.apply(&s.known, c)
 	return s.known
 }

@@ -116,9 +116,7 @@ type Event struct {
 	Ambiguous bool                // Placed, TurnedDown: an unanswered copy of the submission may be applied too
 	Place     *entry.Place        // Ended
 	Outcome   *entry.Outcome      // Ended, unless there is an Err
-	Took      time.Duration       // Ended: the time of its runs here
 	Doomed    bool                // Ended: it is void because its sender's previous attempt is, as far as is known here
-	Streak    time.Duration       // Ended: for how long the chain that led to it had been running without a pause
 	Err       error
 }
 

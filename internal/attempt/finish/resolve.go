@@ -187,7 +187,7 @@ func (f *Finisher) end(a *Attempt, place *entry.Place) {
 		f.blame(key)
 	}
 	f.settle(&a.settlement, a.outcome.Growth)
-	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: place, Outcome: a.outcome, Took: a.took, Streak: a.streak, Doomed: a.wasDoomed})
+	f.events = append(f.events, Event{Kind: Ended, Attempt: a, Place: place, Outcome: a.outcome, Doomed: a.wasDoomed})
 	f.close(a)
 }
 

@@ -70,6 +70,18 @@ func (f *Finisher) Reserve(keys []entry.Key) {
 	f.sendWithin(0)
 }
 
+// Recall has all gateways send the writers of these keys to the lane, for cache.RecalledFor, though they be steady.
+func (f *Finisher) Recall(keys []entry.Key) {
+	f.next.Recalled = append(f.next.Recalled, keys...)
+	f.sendWithin(0)
+}
+
+// HasForerunners reports whether an attempt that follows other nodes' unsettled entries would get its inputs without their settlements.
+func (f *Finisher) HasForerunners() bool { return f.panel.HasForerunners() }
+
+// Probe takes the position of another finisher's entry that has just ended. A finisher without work of its own learns by that when forerunners are back.
+func (f *Finisher) Probe(p entry.Position) { f.panel.Probe(p) }
+
 // Propose asks the sequencers for another division.
 func (f *Finisher) Propose(d *protocol.Division) {
 	f.next.Proposed = d

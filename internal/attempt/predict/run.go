@@ -271,15 +271,6 @@ func (r *Run) Order(order []int32) []int32 {
 	return byContract(order, len(accesses), func(i int32) *common.Address { return &accesses[i].Key.Address })
 }
 
-// OrderClaims returns the claims of an attempt, from those of its run's accesses and its extra ones.
-func OrderClaims(accessed, extra entry.Claims) entry.Claims {
-	claims := make(entry.Claims, 0, len(accessed)+len(extra))
-	for _, i := range byContract(make([]int32, 0, 64), len(accessed), func(i int32) *common.Address { return &accessed[i].Address }) {
-		claims = append(claims, accessed[i])
-	}
-	return append(claims, extra...)
-}
-
 func byContract(order []int32, n int, address func(int32) *common.Address) []int32 {
 	for i := range int32(n) {
 		order = append(order, i)
@@ -291,7 +282,7 @@ func byContract(order []int32, n int, address func(int32) *common.Address) []int
 // Summary describes a whole run, for an offer.
 func (r *Run) Summary() protocol.RunSummary {
 	result := r.Result
-	s := protocol.RunSummary{Succeeded: result.Err == nil, Gas: r.Gas, Logs: r.LogClaim, Extra: r.Extra, Inputs: make([]byte, len(result.Accesses))}
+	s := protocol.RunSummary{Succeeded: result.Err == nil, Gas: r.Gas, Logs: r.LogClaim, Inputs: make([]byte, len(result.Accesses))}
 	for i := range result.Accesses {
 		s.Inputs[i] = protocol.Fingerprint(&result.Accesses[i].Before)
 	}

@@ -14,6 +14,7 @@ import (
 // A Draft is a run that has yet to become an attempt or an offer. Its memory is used again, so those must share none of it.
 type Draft struct {
 	Run     *predict.Run
+	Shape   uint64   // of the run
 	Reads   []Read   // for each access
 	Written []uint64 // once it is submitted: the tags of the keys that it claims to write
 

@@ -78,6 +78,9 @@ func (w *Worker) Do(t *Task) {
 		w.Reuse(t.Draft.accesses)
 		t.Draft.Run = w.Runner.Run(t.Tx, t.Env, w, t.Rounds, t.Heavy)
 		w.Reuse(nil)
+		if !t.Heavy {
+			t.Draft.Shape = t.Draft.Run.Shape(t.Tx)
+		}
 		w.task, t.Draft.accesses, t.Draft.Reads = nil, nil, t.Draft.Reads[:min(len(t.Draft.Reads), len(t.Draft.Run.Result.Accesses))]
 	}
 }

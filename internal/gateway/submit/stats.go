@@ -178,6 +178,8 @@ func (s *stats) export(f promauto.Factory) {
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
 	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
 	counter("own_chain_offers", "Those of the offers that stayed at this gateway, since only their senders' nonces chained them.", nil, func(c *counts) uint64 { return c.Stayed })
+	counter("steady", "Attempts on hot keys that skipped the lane, since their calls were steady.", nil, func(c *counts) uint64 { return c.Skipped })
+	counter("steady_voids", "Steady calls' attempts that skipped the lane and were void.", nil, func(c *counts) uint64 { return c.SteadyVoids })
 	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })
 	counter("brakes", "Times that a transaction was held back because a group lagged.", nil, func(c *counts) uint64 { return c.Brakes })
 	counter("joined", "Resends that got their results from the gateway that had the original.", nil, func(c *counts) uint64 { return c.Joined })

@@ -25,7 +25,7 @@ const (
 // Attempts that queue on a narrow line for longer than a witness lasts are all turned down, and would queue again. So only staleBytes of those are on their way at once.
 const staleBytes = limits.CodePieceBytes
 
-// submit makes the attempt of a job whose keys are not hot.
+// submit makes the attempt of a job whose keys are not hot, or that is steady.
 func (p *Pool) submit(j *job) {
 	d, run := j.prepared, j.prepared.Run
 	if j.nature.wasStale && p.resubmittedBytes >= staleBytes {
@@ -37,7 +37,7 @@ func (p *Pool) submit(j *job) {
 	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
-	a.Independent = !j.nature.heavy // which has nowhere else to go
+	a.Independent = !j.nature.heavy && !j.nature.skipsLane // a heavy job has nowhere else to go
 	n := len(d.Reads) + len(run.Extra)
 	a.Claims, a.Inputs = make(entry.Claims, 0, n), make([]common.Hash, n)
 	for at, i := range run.Order(make([]int32, 0, draft.MostSpareKeys)) {
@@ -48,6 +48,11 @@ func (p *Pool) submit(j *job) {
 		}
 	}
 	a.Claims = append(a.Claims, run.Extra...)
+	if j.nature.isPaced {
+		a.Inputs = nil // they will have changed
+		p.counts.Skipped++
+		p.permits.NoteSkipped(j.nature.shape)
+	}
 	p.setState(j, submitted)
 	j.timeline.Predicted, j.timeline.Submitted, j.timeline.InLane = p.age(j), p.age(j), false
 	j.noteSent()
@@ -137,13 +142,17 @@ func (p *Pool) handle(e *finish.Event) {
 	case e.Kind == finish.TurnedDown:
 		p.turnedDown(j, e.Attempt, e.Admission)
 	case e.Outcome.Verdict == entry.Void:
-		p.counts.Voids++
+		if p.counts.Voids++; own && j.nature.skipsLane && !e.Doomed {
+			p.counts.SteadyVoids++
+			p.permits.NoteVoid(j.nature.shape, p.clock.Now())
+		}
 		p.noteVoid(j, e.Place.Position)
 		j.search = search{}
 		p.tryAgain(j)
 	default:
 		if own {
 			p.noteEnd(j)
+			p.noteTrip(j)
 		}
 		p.finish(j, e.Place, e.Outcome)
 	}
@@ -185,6 +194,7 @@ func (p *Pool) noteVoid(j *job, position entry.Position) {
 	if position > j.replaces {
 		j.exposure, j.replaces, j.nature.hot = saved, position, true
 		j.nature.setbacks++
+		j.nature.skipsLane, j.nature.isPaced = false, false
 		bytes := attemptBytes + len(j.tx.Raw)
 		j.client.void, j.voidBytes = j.client.void+bytes-j.voidBytes, bytes
 	}

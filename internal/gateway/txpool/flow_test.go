@@ -37,22 +37,36 @@ func startPools(t *testing.T, s setup) *network {
 	return n
 }
 
-// onEachPath runs a test on the network of startPools twice: with a lane that predicts every call, and with one that has found the calls steady.
+// startPredicting is startPools with a lane that finds no call steady.
+func startPredicting(t *testing.T, s setup) *network {
+	n := startPools(t, s)
+	n.lane.penalty = 1 << 30
+	n.lane.restartWith(3)
+	n.pass(200 * ms)
+	return n
+}
+
+// startSteadyPools is startPools once the calls of nearPool are steady.
+func startSteadyPools(t *testing.T, s setup) *network {
+	n := startPools(t, s)
+	longestOf(n.load("client", 1000, 200*ms, nearPool, func(call int) int { return call % len(n.gateways) }))
+	if n.lane.Counts.Steady == 0 {
+		t.Fatal("no call was steady")
+	}
+	return n
+}
+
+// inTheLane runs a test twice without forerunners: with a lane that finds no call steady, and with one that does.
+func inTheLane(t *testing.T, name string, s setup, test func(*testing.T, *network)) {
+	t.Run(name+", predicted", func(t *testing.T) { test(t, startPredicting(t, s)) })
+	t.Run(name+", steady", func(t *testing.T) { test(t, startSteadyPools(t, s)) })
+}
+
+// onEachPath is inTheLane, and runs the test on calls that skip the lane too.
 func onEachPath(t *testing.T, name string, s setup, test func(*testing.T, *network)) {
-	t.Run(name+", predicted", func(t *testing.T) {
-		n := startPools(t, s)
-		n.lane.penalty = 1 << 30
-		n.lane.restartWith(3)
-		n.pass(200 * ms)
-		test(t, n)
-	})
-	t.Run(name+", on the short path", func(t *testing.T) {
-		n := startPools(t, s)
-		if longestOf(n.load("client", 1000, 200*ms, nearPool, firstGateway)); n.lane.Counts.Short == 0 {
-			t.Fatal("no call has taken it")
-		}
-		test(t, n)
-	})
+	inTheLane(t, name, s, test)
+	s.forerunners = true
+	t.Run(name+", skipping the lane", func(t *testing.T) { test(t, startSteadyPools(t, s)) })
 }
 
 // load sends so many calls a second for a time, each from a new account, through the gateway that via chooses for it.
@@ -79,7 +93,16 @@ func overtaking(all []*submission) (most time.Duration) {
 	return most
 }
 
-// Calls come twice as fast as the lane can take them, so the last wait for a second.
+// isServedInOrder has calls come twice as fast as they can be run, so the last wait for a second.
+func (n *network) isServedInOrder(via func(int) int, within time.Duration) {
+	all := n.load("client", 7600, time.Second, nearPool, via)
+	if longestOf(all) < 500*ms {
+		n.Fatal("there was no backlog")
+	}
+	atMost(n, "a call was overtaken by one that was later by", overtaking(all), within)
+	n.isLeftEmpty()
+}
+
 func TestAFlowIsFirstComeFirstServed(t *testing.T) {
 	for name, c := range map[string]struct {
 		via    func(int) int
@@ -89,15 +112,13 @@ func TestAFlowIsFirstComeFirstServed(t *testing.T) {
 		"across gateways":         {func(call int) int { return call % 3 }, promptly},
 		"if one has most of them": {func(call int) int { return max(call%10-7, 0) }, promptly},
 	} {
-		onEachPath(t, name, setup{gateways: 3}, func(t *testing.T, n *network) {
-			all := n.load("client", 7600, time.Second, nearPool, c.via)
-			if longestOf(all) < 500*ms {
-				t.Fatal("there was no backlog")
-			}
-			atMost(n, "a call was overtaken by one that was later by", overtaking(all), c.within)
-			n.isLeftEmpty()
-		})
+		inTheLane(t, name, setup{gateways: 3}, func(_ *testing.T, n *network) { n.isServedInOrder(c.via, c.within) })
 	}
+}
+
+// With forerunners, no queue is common to the gateways. A sample's way through the lane is longer than the others'.
+func TestSteadyCallsAreFirstComeFirstServedAtEachGateway(t *testing.T) {
+	startSteadyPools(t, setup{gateways: 3, forerunners: true}).isServedInOrder(firstGateway, 10*ms)
 }
 
 func TestOverloadOfOneFlowLeavesOthersPrompt(t *testing.T) {
@@ -166,7 +187,6 @@ func TestATransactionThatWaitsForCreditCostsNoRun(t *testing.T) {
 func TestABacklogAfterAPauseDrainsWhileTheLoadGoesOn(t *testing.T) {
 	const rate = 2400
 	n := startPools(t, setup{gateways: 2})
-	inTurn := func(call int) int { return call % 2 }
 	stop := n.stream(20*ms, nearPool, nil)
 	all := n.load("client", rate, 500*ms, farPool, inTurn)
 	n.down[1] = true
@@ -352,6 +372,33 @@ func TestAllCallsOfAContractWithAStructureGoToTheLane(t *testing.T) {
 				t.Errorf("the quiet call made %d offers, not %d", got, c.offers)
 			}
 		})
+	}
+}
+
+// Like a proxy's implementation, slot 0 is read by every call, and written only by one with data.
+func TestAKeyThatWasBlamedSendsOnlyItsWritersToTheLaneOnceItIsQuiet(t *testing.T) {
+	const write = 16
+	code := program.New().Op(vm.CALLDATASIZE).Push(write).Op(vm.JUMPI, vm.PUSH0, vm.SLOAD, vm.CALLER, vm.SSTORE, vm.STOP)
+	code.Append(make([]byte, write-code.Size())).Op(vm.JUMPDEST).Append(counting())
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	for _, c := range []struct {
+		what      string
+		after     time.Duration
+		data      []byte
+		isOffered bool
+	}{
+		{"a reader just after the blame", 0, nil, true},
+		{"a later reader", 2 * time.Second, nil, false},
+		{"a writer", 0, []byte{1}, true},
+		{"a reader just after the write", 100 * ms, nil, true},
+		{"the last reader", 2 * time.Second, nil, false},
+	} {
+		n.pass(c.after)
+		before := n.gateways[0].Counts().Offers
+		longestOf(n.burst("client", 1, nearPool, c.data))
+		if got := n.gateways[0].Counts().Offers > before; got != c.isOffered {
+			t.Errorf("that %s is offered is %v", c.what, got)
+		}
 	}
 }
 

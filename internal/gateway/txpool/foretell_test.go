@@ -97,15 +97,15 @@ func probeGuesses(t *testing.T, after time.Duration, memory, voids int) {
 	}
 }
 
-// The probes take the short path. Then their first slot begins to follow a busy tally, so that their gateway's last run guesses wrong.
-func TestNoClaimOnTheShortPathShowsAGuess(t *testing.T) {
+// The probes skip the lane. Then their first slot begins to follow a busy tally, so that their gateway's last run guesses wrong.
+func TestNoSteadyCallsClaimShowsAGuess(t *testing.T) {
 	secret, counter, teacher, twin := common.Hash{0: 0x5e, 31: 0xc7}, addressIn(0, "tally"), addressIn(1, "teacher"), addressIn(1, "twin")
 	code := program.New().StaticCall(nil, counter, 0, 0, 0, 32).Op(vm.PUSH0, vm.MLOAD, vm.PUSH0, vm.CALLDATALOAD, vm.ADD, vm.SLOAD, vm.SLOAD).Bytes()
 	table := map[common.Hash]common.Hash{}
 	for i := range 200 {
 		table[word(1+i)] = secret
 	}
-	n := start(t, setup{contracts: map[common.Address]cluster.Account{counter: {Code: tallyCode()}, teacher: {Code: code, Storage: table}, twin: {Code: code}}})
+	n := start(t, setup{forerunners: true, contracts: map[common.Address]cluster.Account{counter: {Code: tallyCode()}, teacher: {Code: code, Storage: table}, twin: {Code: code}}})
 	call := func(to common.Address, slot int) {
 		n.gateways[0].take(n.newAccount().call(0, to, word(slot).Bytes())).runs(time.Second)
 	}
@@ -113,8 +113,8 @@ func TestNoClaimOnTheShortPathShowsAGuess(t *testing.T) {
 	for i := range len(table) {
 		call(teacher, 1+i)
 	}
-	if n.lane.Counts.Short == 0 {
-		t.Fatal("no probe has taken the short path")
+	if n.skipped() == 0 {
+		t.Fatal("no probe has skipped the lane")
 	}
 	stop := n.stream(hop, counter, []byte{1})
 	n.pass(20 * ms)
@@ -141,6 +141,7 @@ func TestNoClaimShowsAPredictedValueOfALooseContract(t *testing.T) {
 	call(1).runs(time.Second)
 	longestOf(n.load("client", 1000, time.Second, nearPool, firstGateway))
 
+	n.heat(entry.Key{Address: nearPool, Slot: word(1)}) // for its reader
 	n.lane.takesOffersAfter = stall - entry.BlockInterval*3/2
 	both := []*submission{call(1)}
 	n.pass(10 * ms)

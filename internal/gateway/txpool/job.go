@@ -27,7 +27,7 @@ const (
 	awaitingCredit              // its flow's turn with the lane
 	resting                     // a moment, after something has failed
 
-	// In these it is being prepared. If it is for the lane, it holds credit.
+	// In these it is being prepared. If it is for the lane, or is steady and has hot keys, it holds credit.
 	queued        // a core
 	running       // the end of its signature check or run
 	fetching      // witnesses, code or its sender's nonce
@@ -110,7 +110,11 @@ type nature struct {
 	cost        time.Duration // of its last run
 	heavy       bool          // it needs more than fair.GasBudget
 	hot         bool          // it has used a hot or contended key, or been void
-	flow        uint64        // names the hot keys that it uses, once it is known to be for the lane
+	flow        uint64        // names the hot keys that it uses, once it is known to need credit
+	shape       uint64        // of its last run, or 0 if it may not skip the lane whatever that is
+	skipsLane   bool          // a permit covers that shape, and nothing else takes it to the lane
+	isPaced     bool          // and it has hot keys, so its credit is of a chainQueue
+	isSample    bool          // it goes to the lane so that its permit is renewed
 	coreFlow    uint64        // see streak
 	lateFlow    uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group       entry.Group   // the last that it waited for
@@ -199,7 +203,8 @@ func (p *Pool) setState(j *job, next state) {
 	if next != atLane {
 		p.lanes.dropOffer(j)
 	}
-	if next.isWaiting() || next >= checking && next != atLane {
+	keepsCredit := next == atLane || (next == submitted || next == ordered) && j.holdsTurn()
+	if next.isWaiting() || next >= checking && !keepsCredit {
 		p.returnCredit(j)
 	}
 	p.measure(j)
@@ -283,7 +288,7 @@ func (p *Pool) restFor(j *job, why cause, d time.Duration) {
 // advance decides what a job does next. Whatever it waited for has come, or may have.
 //
 // It starts from the facts each time, and not from the job's last state, so it does no harm to wake a job too often.
-// A job without a sender has yet to have its signature checked, and one with a flow is known to be for the lane.
+// A job without a sender has yet to have its signature checked, and one with a flow is known to need credit.
 func (p *Pool) advance(j *job) {
 	switch s := j.sender; {
 	case s == nil && j.nature.isCopy && len(j.requests) == 0: // its client has sent it again elsewhere

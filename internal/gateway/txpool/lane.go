@@ -105,13 +105,16 @@ func (p *Pool) offer(j *job) {
 	for i := range o.Keys {
 		o.Keys[i] = j.prepared.Claim(i)
 	}
-	if j.prepared.IsAstray { // its claims must not reach the log: see submitInTime
+	if j.prepared.IsAstray { // it shows nothing of what the gateway would have claimed
 		o.Run = protocol.RunSummary{}
 	}
 	p.dropDraft(j)
 	// Others may be about to use a contract's variables, and two lanes would spoil each other's chains.
 	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
 	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
+	if o.Run.Gas != 0 && !j.staysHere { // its own lane does not see the calls whose keys it may move
+		o.Run.Shape, o.Skips = j.nature.shape, p.permits.Tell(j.nature.shape)
+	}
 	j.noteSent()
 	p.lanes.lastTicket = protocol.NextTicket(p.lanes.lastTicket)
 	p.lanes.addOffer(j, o, p.lanes.lastTicket)
@@ -425,6 +428,10 @@ func (p *Pool) finished(j *job, f *protocol.Finished) {
 	t.Submitted = t.Placed - micros(f.OrderMicros)
 	t.Predicted = t.Submitted - micros(f.HoldMicros)
 	p.noteEnd(j)
+	if shape := j.offer.Run.Shape; shape != 0 {
+		p.permits.Hear(shape, f.IsSteady, t.Arrived+t.Prepared, p.clock.Now())
+		p.finisher.Probe(f.Place.Position)
+	}
 	j.notePlaced()
 	for _, address := range j.changedCode(f.Outcome) { // as learn does for the pool's own attempts
 		p.cache.LearnWriter(p.cache.Tag(&entry.Key{Address: address, Kind: entry.Code}), f.Place.Position)

@@ -37,8 +37,6 @@ func (l *lane) restartWith(workers int) {
 
 func (w *timedWorkers) Count() int { return len(w.all) }
 
-func (w *timedWorkers) Spare(run func()) { run() }
-
 func (w *timedWorkers) Start(worker int, run func(serial.Lap), done func()) {
 	n, k, givenAt := w.lane.n, &w.all[worker], w.lane.freeAt
 	end := func() {

@@ -195,13 +195,13 @@ func TestNoBlocksLogsPassAReply(t *testing.T) {
 }
 
 // Each call is light, but together they have more than a block may.
-func TestNoBlocksLogsPassAReplyOnTheShortPath(t *testing.T) {
+func TestNoBlocksLogsOfSteadyCallsPassAReply(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it hashes hundreds of megabytes")
 	}
 	const logBytes = 40_000
 	n := startSteady(t, program.New().Append(counting()).Push(logBytes).Op(vm.PUSH0, vm.LOG0).Bytes())
-	before, byBlock := n.lane.Counts, map[uint64]int{}
+	before, byBlock := n.skipped(), map[uint64]int{}
 	var all []*submission
 	for client := range 20 { // each has credit for all its calls
 		all = append(all, n.burst(fmt.Sprint(client), 50, nearPool, nil)...)
@@ -212,15 +212,15 @@ func TestNoBlocksLogsPassAReplyOnTheShortPath(t *testing.T) {
 			t.Fatalf("the blocks have %v bytes", byBlock)
 		}
 	}
-	if after := n.lane.Counts; after.Short-before.Short <= uint64(len(all)) || after.Returned == before.Returned {
-		t.Errorf("the short path met no full block: %+v", after)
+	if attempts := n.skipped() - before; attempts <= uint64(len(all)) {
+		t.Errorf("they met no full block, in %d attempts", attempts)
 	}
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
 }
 
 // A count that is odd gives one long log, and else two empty ones. Neither claim covers the other, though one is the larger number.
-func TestCallsWhoseLogsFollowAHotValueStayOffTheShortPath(t *testing.T) {
+func TestCallsWhoseLogsFollowAHotValueDoNotSkipTheLane(t *testing.T) {
 	const odd = 32
 	code := program.New().Append(counting()).Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.AND).Push(odd).Op(vm.JUMPI)
 	code.Op(vm.PUSH0, vm.PUSH0, vm.LOG0, vm.PUSH0, vm.PUSH0, vm.LOG0, vm.STOP)
@@ -230,6 +230,6 @@ func TestCallsWhoseLogsFollowAHotValueStayOffTheShortPath(t *testing.T) {
 		longestOf(n.burst("client", 4, nearPool, nil))
 		n.pass(5 * ms) // so that each burst is predicted on an even count
 	}
-	atMost(n, "calls on the short path", n.lane.Counts.Short, 0)
+	atMost(n, "calls that skipped the lane", n.skipped(), 0)
 	atMost(n, "voids", n.voids(), 0)
 }

@@ -37,13 +37,14 @@ const (
 // Whatever the test, each witness, settlement and receipt is compared with what the log yields, and nothing that was refused may be in the log.
 type network struct {
 	*testing.T
-	now      time.Duration
-	messages []message
-	gateways []*gateway
-	shards   txpool.Shards // if the setup says so
-	lane     *lane         // on a node of its own, unless the setup has none
-	lanes    []*lane       // that, and the gateways' own
-	names    int           // of accounts and addresses so far
+	now         time.Duration
+	messages    []message
+	gateways    []*gateway
+	shards      txpool.Shards // if the setup says so
+	lane        *lane         // on a node of its own, unless the setup has none
+	lanes       []*lane       // that, and the gateways' own
+	forerunners []*forerunner // if the setup says so
+	names       int           // of accounts and addresses so far
 	// unrefused counts each transaction's submissions, but for those that were refused.
 	unrefused map[common.Hash]int
 	// toldRefused are those whose refusal a gateway hears of, if it asks the others.
@@ -101,14 +102,15 @@ type message struct {
 }
 
 type setup struct {
-	gateways   int           // 1 unless it says otherwise
-	areShards  bool          // the gateways are the shards of one. Their caches give the same tags
-	moreLanes  int           // lane nodes, besides the first
-	noLaneNode bool          // so the sequencers name a gateway's own lane
-	waiting    int           // the room for transactions that wait for long; plenty unless it says otherwise
-	logTakes   time.Duration // longer than usual to answer a submission
-	contracts  map[common.Address]cluster.Account
-	anonymous  *cluster.Quota // as the sequencers know it
+	gateways    int           // 1 unless it says otherwise
+	areShards   bool          // the gateways are the shards of one. Their caches give the same tags
+	moreLanes   int           // lane nodes, besides the first
+	forerunners bool          // without them, no call skips the lane
+	noLaneNode  bool          // so the sequencers name a gateway's own lane
+	waiting     int           // the room for transactions that wait for long; plenty unless it says otherwise
+	logTakes    time.Duration // longer than usual to answer a submission
+	contracts   map[common.Address]cluster.Account
+	anonymous   *cluster.Quota // as the sequencers know it
 }
 
 func start(t *testing.T, s setup) *network {
@@ -126,6 +128,9 @@ func startAlone(t *testing.T, s setup) *network {
 	}
 	for g := range entry.Group(groups) {
 		n.store(file.GenesisOutcome(g))
+	}
+	if s.forerunners {
+		n.startForerunners()
 	}
 	if !s.noLaneNode {
 		n.lane = n.newNode("lane", 0).startLane(true)
@@ -185,6 +190,9 @@ func (n *network) step() {
 	for _, l := range n.lanes {
 		l.advance()
 	}
+	for _, f := range n.forerunners {
+		f.advance()
+	}
 	messages := n.messages
 	n.messages = nil
 	messages = slices.DeleteFunc(messages, func(m message) bool {
@@ -195,6 +203,9 @@ func (n *network) step() {
 		return true
 	})
 	n.messages = append(messages, n.messages...)
+	for _, f := range n.forerunners {
+		f.settle(f.Flush)
+	}
 	for _, l := range n.lanes {
 		l.flush()
 	}
@@ -228,7 +239,11 @@ func (n *network) until(what string, within time.Duration, holds func() bool) {
 func (n *network) apply(requests ...*protocol.SubmitRequest) []*protocol.SubmitReply {
 	proposal := &protocol.Proposal{Rules: compat.Rules.Newest, WallMs: startMs + n.now.Milliseconds(), Crowded: n.crowded, Requests: requests}
 	batch, replies := n.rules.Apply(proposal)
-	n.feed.Add(proposal.Requests, batch.Pack())
+	packed := batch.Pack()
+	n.feed.Add(proposal.Requests, packed)
+	for _, f := range n.forerunners {
+		f.read(packed)
+	}
 	for _, e := range batch.Entries {
 		work := entry.Work{Entry: e, Doomed: e.Previous != 0 && n.log[e.Previous-1].outcome.Verdict == entry.Void}
 		for _, c := range e.Claims {
@@ -313,7 +328,7 @@ func (n *network) witnessedAt(k entry.Key) entry.Position {
 	return at
 }
 
-// heat makes a key hot for ten seconds, and waits until the gateways have heard that.
+// heat makes a key hot for its writers, and for its readers until a second after its last write. It waits until the gateways have heard that.
 func (n *network) heat(k entry.Key) {
 	n.apply(&protocol.SubmitRequest{Gateway: n.gateways[0].name, Misleading: []entry.Key{k}})
 	n.pass(4 * hop)

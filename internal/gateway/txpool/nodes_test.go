@@ -272,7 +272,11 @@ func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 func (l *loop) Roster() *agreement.Roster {
 	if l.roster == nil {
 		nodes := []cluster.Node{{Name: l.name}, {Name: "relay-0", Role: cluster.Relay}, {Name: "relay-1", Role: cluster.Relay}, {Name: "host", Role: cluster.Host}}
-		l.roster = agreement.NewRoster(l.name, nodes, nil)
+		var forerunners []string
+		for _, f := range l.n.forerunners {
+			nodes, forerunners = append(nodes, cluster.Node{Name: f.name, Role: cluster.Forerunner}), append(forerunners, f.name)
+		}
+		l.roster = agreement.NewRoster(l.name, nodes, forerunners)
 	}
 	return l.roster
 }
@@ -291,10 +295,6 @@ type allCode map[common.Hash][]byte
 func (c allCode) Get(hash common.Hash) ([]byte, bool) { return c[hash], c[hash] != nil }
 
 func (allCode) Add(common.Hash, []byte) bool { return false }
-
-func (l *loop) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
-	panic("there is no forerunner")
-}
 
 func (l *loop) Object(o *protocol.Objection) { l.n.Errorf("%s objects: %+v", l.name, o) }
 
@@ -627,6 +627,8 @@ func (l *lane) Submit(attempts []*finish.Attempt) {
 }
 
 func (l *lane) Reserve(keys []entry.Key) { l.finisher.Reserve(keys) }
+
+func (l *lane) Recall(keys []entry.Key) { l.finisher.Recall(keys) }
 
 func (l *lane) Report(name string, report *protocol.ReportRequest) {
 	to := l.n.gateways[slices.IndexFunc(l.n.gateways, func(g *gateway) bool { return g.name == name })]

@@ -2,7 +2,7 @@
 //
 // The pool checks the signature, runs the transaction to find its keys, and fetches their witnesses (prepare.go). If none of
 // them is hot, it submits the attempt itself (direct.go). Otherwise it offers the transaction to the lane (lane.go), as far as it has
-// credit (window.go). It takes no locks, and builds on no attempt.
+// credit (window.go). Steady calls it submits itself, hot or not (steady.go). It takes no locks, and predicts on no attempt's writes.
 //
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
 // core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (lag.go).
@@ -29,6 +29,7 @@ import (
 	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/gateway/steady"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -146,6 +147,8 @@ type Pool struct {
 	rollCall  rollCall
 	waking    waking
 	lags      lags
+	permits   steady.Permits
+	turns     step.FIFO[heldTurn] // oldest first
 	windows   map[windowKey]*gate
 	lanes     lanes
 	rescues   rescues
@@ -157,7 +160,7 @@ type Pool struct {
 func New(config Config, clock *step.Clock, world World) *Pool {
 	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*gate{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
-	p.log = p.finisher.Log()
+	p.log, p.permits = p.finisher.Log(), steady.New()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
 	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
@@ -185,6 +188,7 @@ func (p *Pool) Flush() time.Duration {
 		p.memory.Results.Expire(now)
 		p.retryParked()
 		p.watchLags()
+		p.expireTurns()
 		p.probeWaitingSenders()
 		p.watchLanes()
 		p.checkOnParticipants()

@@ -141,12 +141,13 @@ func (p *Pool) inspect(j *job) findings {
 				break
 			}
 		}
-		if known.Hot && access.Key.Kind == entry.Code {
+		isHot := known.IsHotFor(predict.Writes(access))
+		if isHot && access.Key.Kind == entry.Code {
 			f.hotCode = r.Tag
-		} else if known.Hot {
+		} else if isHot {
 			f.hasHotState = true
 		}
-		if contract := flowOf(&access.Key.Address); known.Hot && len(hot) < cap(hot) && !slices.Contains(hot, contract) {
+		if contract := flowOf(&access.Key.Address); isHot && len(hot) < cap(hot) && !slices.Contains(hot, contract) {
 			hot, f.hot = append(hot, contract), (f.hot+entry.Mix(0, contract))|1
 		}
 		if after := p.mustReach(&access.Key, known); !known.Witnessed || known.Witness.AsOf < after {
@@ -227,13 +228,13 @@ func (p *Pool) writesReserved(run *predict.Run) bool {
 	return slices.ContainsFunc(run.Extra, func(c entry.Claim) bool { return c.Write && p.cache.IsReserved(&c.Key) })
 }
 
-// isForLane reports whether the lane has to predict a job: it is hot, writes a reserved key, or follows a nonce that may not have its position yet.
+// isForLane reports whether the lane has to predict a job: it is hot and not steady, writes a reserved key, or follows a nonce that may not have its position yet.
 func (j *job) isForLane() bool {
 	n := &j.nature
 	if n.heavy {
 		return n.exact || n.reserved || n.setbacks >= setbacksToLane
 	}
-	return n.hot || n.reserved || j.sender.isChained(j)
+	return n.hot && !n.skipsLane || n.reserved || j.sender.isChained(j)
 }
 
 // advancePrepared decides what a job that has a run does next.
@@ -244,18 +245,24 @@ func (j *job) isForLane() bool {
 func (p *Pool) advancePrepared(j *job) {
 	d, s := j.prepared, &j.search
 	f := p.inspect(j)
-	if f.hotCode != 0 && !f.hasHotState && !j.nature.hot {
+	j.nature.reserved = p.writesReserved(d.Run)
+	if p.judgeShape(j, &f); j.nature.skipsLane {
+		f.written, f.overtaken = 0, false
+	} else if f.hotCode != 0 && !f.hasHotState && !j.nature.hot {
 		p.cache.NoteDiverted(f.hotCode)
 	}
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
-	j.nature.reserved = p.writesReserved(d.Run)
 	forLane := j.isForLane()
-	if !forLane {
-		j.nature.flow = 0
+	needsCredit := forLane || j.nature.isPaced
+	if !needsCredit || j.nature.isPaced && !j.holdsTurn() { // an earlier run may have had no shape
 		p.returnCredit(j)
+	}
+	if !needsCredit {
+		j.nature.flow = 0
 	} else if j.credit == nil {
 		j.nature.flow = cmp.Or(f.hot, j.nature.flow, flowOf(j.tx.To))
 	}
+	forLane = forLane || p.becomesSample(j, &f)
 	// The lane must be sure of the nonce, or all that it builds on the attempt would be lost.
 	needsNonce := forLane && !j.sender.known && j.tx.Nonce > 0
 	if needsNonce {
@@ -269,7 +276,7 @@ func (p *Pool) advancePrepared(j *job) {
 		p.awaitCore(j)
 	case f.absent && f.astrayAt < 0 && len(f.fetches) == 0:
 		p.parkIfSure(j, &f)
-	case forLane && !p.takeCredit(j):
+	case needsCredit && !p.takeCredit(j):
 		p.awaitCredit(j)
 	case mayAssume && !s.assumesNothing && s.assumptions.AssumeCount(j.tx, d):
 		p.awaitCore(j)

@@ -20,7 +20,7 @@ func (s *submission) isNew(want bool) {
 	}
 }
 
-// inBothWays runs a test on a transaction that its gateway submits, and on one that the lane does, with a prediction and without.
+// inBothWays runs a test on a transaction that its gateway submits, on one that the lane does, and on a steady one.
 func inBothWays(t *testing.T, test func(n *network, tx *evm.Tx)) {
 	t.Run("directly", func(t *testing.T) {
 		n := start(t, setup{gateways: 2})
@@ -30,10 +30,10 @@ func inBothWays(t *testing.T, test func(n *network, tx *evm.Tx)) {
 		n := startHot(t, setup{gateways: 2})
 		test(n, n.newAccount().call(0, hot, nil))
 	})
-	t.Run("on the short path", func(t *testing.T) {
+	t.Run("as a steady call", func(t *testing.T) {
 		n := startSteady(t, counting())
-		before := n.lane.Counts.Short
-		if test(n, n.newAccount().call(0, nearPool, nil)); n.lane.Counts.Short == before {
+		before := n.skipped()
+		if test(n, n.newAccount().call(0, nearPool, nil)); n.skipped() == before {
 			t.Error("it was predicted")
 		}
 	})
@@ -145,19 +145,17 @@ func TestAResendOfWhatHistoryHasDroppedIsToldSo(t *testing.T) {
 
 // The first offer's attempt has run, and its gateway has restarted before the lane could say so.
 func TestAnOfferAfterARestartIsNotProvedNewByTheOldOnesAttempt(t *testing.T) {
-	for name, code := range map[string][]byte{"predicted": mint().Bytes(), "on the short path": counting()} {
+	for name, code := range map[string][]byte{"predicted": mint().Bytes(), "steady": counting()} {
 		t.Run(name, func(t *testing.T) {
 			n := startWithHot(t, map[common.Address][]byte{nearPool: code})
+			n.forerunners[0].paused = true // so that a steady call is offered too
 			longestOf(n.load("client", 1000, 300*ms, nearPool, firstGateway))
-			g, tx, short := n.gateways[0], n.newAccount().call(0, nearPool, nil), n.lane.Counts.Short
+			g, tx := n.gateways[0], n.newAccount().call(0, nearPool, nil)
 			var again protocol.Offered
 			g.onOffer = func(o *protocol.Offered) { again = *o }
 			n.lane.holdAnswers[submissions] = true
 			first := g.take(tx)
 			n.until("it is saved", time.Second, func() bool { return len(first.attempts()) > 0 })
-			if isShort := n.lane.Counts.Short > short; isShort != (name == "on the short path") {
-				t.Fatal("it took the other path")
-			}
 			again.Ticket = protocol.NextTicket(again.Ticket)
 			g.Offer(n.lane.name, &protocol.OfferRequest{Offers: []protocol.Offered{again}}, func(error) {})
 			if n.pass(4 * hop); n.lane.Counts.Repeated > 0 {

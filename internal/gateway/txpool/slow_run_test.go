@@ -56,14 +56,14 @@ func TestASlowCallInTheLaneHoldsUpNoOtherBusyContract(t *testing.T) {
 	atMost(n, "a stranger's wait", longest, 250*ms)
 }
 
-// The call takes 0.12 s, and its slot follows a tally that the short path writes. So does a stranger's pool, which the call does not read.
-func TestASlowCallStopsOnlyItsOwnKeysWritersOnTheShortPath(t *testing.T) {
+// The call takes 0.12 s, and its slot follows a tally that steady calls write. So does a stranger's pool, which the call does not read.
+func TestASlowCallStopsOnlyItsOwnKeysSteadyWriters(t *testing.T) {
 	for name, voids := range map[string]int{"after one void": 1, "exact": limits.Voids} {
 		t.Run(name, func(t *testing.T) {
 			tally, slow := addressIn(0, "tally"), addressIn(0, "slow")
 			n := startWithHot(t, map[common.Address][]byte{tally: tallyCode(), slow: chaser(tally, vm.PUSH0, 1), nearPool: counting()})
 			stopWriters, stopStrangers := n.stream(ms, tally, []byte{1}), n.stream(ms, nearPool, nil)
-			n.until("both are loose", 10*time.Second, func() bool { return n.lane.Counts.Short > 1200 })
+			n.until("both are loose", 10*time.Second, func() bool { return n.skipped() > 1200 })
 			n.perGas = 10 * time.Nanosecond
 			call := n.save("slow", n.newAccount().withGas(limits.TxGas, &slow, []byte{1}), voids)
 			call.runs(10 * time.Second)

@@ -13,20 +13,22 @@ import (
 type Counts struct {
 	Committed, Reverted, Refused, Unknown uint64
 
-	Runs       uint64 // predictions
-	RoundTrips uint64 // waits for the network, one after another, summed over transactions
-	Voids      uint64 // of its own attempts
-	Late       uint64 // predictions that missed their block
-	Offers     uint64
-	Stayed     uint64 // those of them that were for the gateway's own lane, as links of a sender's chain
-	Returned   uint64 // by the lane
-	TimeOuts   uint64 // waits for an update that were given up
-	Reoffered  uint64 // for want of a report
-	Adopted    uint64
-	Joined     uint64 // resends that got their results from other gateways
-	Brakes     uint64 // times that a transaction was held back because a group lagged
-	Pages      uint64 // of a contract's state, fetched in bulk
-	Finisher   finish.Counts
+	Runs        uint64 // predictions
+	RoundTrips  uint64 // waits for the network, one after another, summed over transactions
+	Voids       uint64 // of its own attempts
+	Late        uint64 // predictions that missed their block
+	Offers      uint64
+	Stayed      uint64 // those of them that were for the gateway's own lane, as links of a sender's chain
+	Skipped     uint64 // attempts on hot keys that it submitted itself, since their calls were steady
+	SteadyVoids uint64 // steady calls' attempts that were void
+	Returned    uint64 // by the lane
+	TimeOuts    uint64 // waits for an update that were given up
+	Reoffered   uint64 // for want of a report
+	Adopted     uint64
+	Joined      uint64 // resends that got their results from other gateways
+	Brakes      uint64 // times that a transaction was held back because a group lagged
+	Pages       uint64 // of a contract's state, fetched in bulk
+	Finisher    finish.Counts
 }
 
 // Add adds another shard's totals.

@@ -55,6 +55,9 @@ func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
 }
 
 func (j *job) flowKey() windowKey {
+	if j.nature.isPaced {
+		return windowKey{resource: chainQueue, id: j.nature.flow}
+	}
 	return windowKey{laneQueue, j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
 }
 
@@ -74,7 +77,9 @@ func (p *Pool) takeCredit(j *job) bool {
 func (p *Pool) grantCredit(j *job, w *gate) {
 	j.credit, j.creditedAt = w, p.clock.Now()
 	j.credits = p.creditsFor(j)
-	w.Take(j.credits)
+	if w.Take(j.credits); j.holdsTurn() {
+		p.turns.Push(heldTurn{j, j.creditedAt})
+	}
 }
 
 // creditsFor returns more than 1 for an expensive job, which keeps its credits for as long as the lane has it. What the lane has can't be
@@ -88,7 +93,11 @@ func (p *Pool) creditsFor(j *job) int {
 
 // awaitCredit follows a takeCredit that has failed.
 func (p *Pool) awaitCredit(j *job) {
-	p.enqueue(j, awaitingCredit, &p.windows[j.flowKey()].waiting, 0)
+	key, flow := j.flowKey(), uint64(0)
+	if key.resource == chainQueue { // which has no window of its own for a late flow
+		flow = j.nature.lateFlow
+	}
+	p.enqueue(j, awaitingCredit, &p.windows[key].waiting, flow)
 }
 
 // taken acts on a protocol.Taken.
@@ -96,7 +105,7 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 	if j.credits > 1 && j.sender.isNext(j) { // or else the nonce that it waits for may need those credits
 		return
 	}
-	if j.credit != nil && waited > 0 {
+	if j.credit != nil && waited > 0 && !j.holdsTurn() {
 		j.credit.Adjust(1, waited, p.clock.Now()-j.creditedAt)
 	}
 	p.returnCredit(j)

@@ -87,7 +87,7 @@ func (n *network) call(sender byte, family protocol.Family, contracts ...byte) {
 		o.Keys = append(o.Keys, entry.Claim{Key: entry.Key{Address: common.Address{19: contract}}, Write: true})
 	}
 	d := n.nodeOf(family)
-	d.tally.Note(o, family, true, func(a common.Address) bool { return d.loose[a[19]] })
+	d.tally.Note(o, family, func(a common.Address) bool { return d.loose[a[19]] })
 }
 
 // run has 500 rounds of traffic between two plans.

@@ -16,8 +16,8 @@ const (
 	// A census has at most so many calls and loose contracts, and so many keys of one call.
 	mostCalls, mostLoose, mostKeys = 4096, 64, 64
 
-	// A call costs its node about callLoad µs, and keyLoad for each key. One that is predicted costs predictedLoad for each.
-	callLoad, keyLoad, predictedLoad = 20, 3, 8
+	// A call costs its node about callLoad µs, and keyLoad for each key.
+	callLoad, keyLoad = 20, 8
 )
 
 // A key of a census has its contract's hash in the high half, then a hash of the whole key, and a bit that says whether it is written.
@@ -49,16 +49,12 @@ type Tally struct {
 	census protocol.Census
 }
 
-// Note takes an offer, and whether it will be predicted. isLoose says whether no prediction follows a contract's values.
-func (t *Tally) Note(o *protocol.Offered, family protocol.Family, isPredicted bool, isLoose func(common.Address) bool) {
+// Note takes an offer. isLoose says whether no prediction follows a contract's values.
+func (t *Tally) Note(o *protocol.Offered, family protocol.Family, isLoose func(common.Address) bool) {
 	if !t.isOn.Load() || t.calls.Load() >= mostCalls {
 		return
 	}
-	perKey := keyLoad
-	if isPredicted {
-		perKey = predictedLoad
-	}
-	call := protocol.Call{Family: family, Sender: contractOf(&o.Sender), Load: uint16(callLoad + perKey*min(len(o.Keys), 4096))}
+	call := protocol.Call{Family: family, Sender: contractOf(&o.Sender), Load: uint16(callLoad + keyLoad*min(len(o.Keys), 4096))}
 	keys, loose := make([]uint64, 0, mostKeys), make([]uint32, 0, 8)
 	var last *entry.Claim
 	var contract uint32

@@ -102,18 +102,13 @@ func newCell(k *entry.Key, tag uint64, known cache.Known, guesser *predict.Runne
 
 // findCells looks up those of an offer's keys, and which is the hottest.
 func (t *table) findCells(o *Offer) {
-	var most uint32
+	var most, mostLoose uint32
+	var hottestLoose *cell // of those that it writes
 	o.generation = t.generation.Load()
 	sender := protocol.SenderKey(o.Sender)
-	if o.short != nil && o.Tx.Nonce <= o.Next { // it needs no news of its sender
-		o.senderTag, o.senderCell = t.cache.Tag(&sender), nil
-		return
-	}
 	o.senderCell, most = t.offered(&sender, true)
 	o.senderTag = o.senderCell.tag
-	if o.hottest = o.senderCell; o.short != nil {
-		return
-	}
+	o.hottest = o.senderCell
 	n := len(o.Keys)
 	all := make([]*cell, 3*n)
 	o.cells, o.watched, o.written, o.news = all[:n:n], all[n:n:2*n], all[2*n:2*n], make([]offeredWitness, 0, min(n, usualNews))
@@ -126,10 +121,16 @@ func (t *table) findCells(o *Offer) {
 			if o.Keys[i].Write {
 				o.written = append(o.written, c)
 			}
+		} else if o.Keys[i].Write && heat > mostLoose {
+			hottestLoose, mostLoose = c, heat
 		}
 		if has := entry.Position(c.witnessAsOf.Load()); has == 0 || o.Keys[i].AsOf > has {
 			o.news = append(o.news, offeredWitness{c, o.Keys[i].Witness})
 		}
+	}
+	// Several workers could predict one loose key's writers faster than they can be finished. The excess would then wait in the log, where clients don't take turns.
+	if o.isSteady && mostLoose > most {
+		o.hottest, o.written = hottestLoose, append(o.written, hottestLoose)
 	}
 }
 

@@ -101,16 +101,14 @@ const (
 	over // it has ended, was turned down, or was withdrawn
 )
 
-// An attempt is a job's prediction or, on the short path, its gateway's.
+// An attempt is a job's prediction.
 type attempt struct {
 	loop        int // its lane's index, which any goroutine may read
 	job         *job
 	number      uint64         // grows along the chain
 	position    entry.Position // once it is placed
 	phase       phase
-	isShort     bool          // it has no uses, and its run says only what it needs of its block
-	hidesWrites bool          // it is short, or all its writes have been loose
-	fitsLater   bool          // see seconds
+	hidesWrites bool          // all its writes have been loose
 	isStale     bool          // it is in chain.stale
 	run         *predict.Run  // without its accesses
 	claims      entry.Claims  // while it is unsent: without their cells' witnesses
@@ -237,7 +235,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 
 	c, now := &l.chain, l.clock.Now()
 	a.run, a.claims, a.inputs, a.predictedAt = run, p.claims, p.inputs, now
-	run.Result.Accesses, a.fitsLater = nil, p.fit == fitsLater
+	run.Result.Accesses = nil
 	l.setFetches(a, fetches)
 	for i := 0; p.offeredAsOf < l.log.Renew && i < len(p.uses); i++ {
 		p.uses[i].isOffered = false
@@ -484,15 +482,10 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	if a.fitsLater {
-		l.seconds.add(j.Offer, a.run.Env.Time)
-	}
-	var s *finish.Attempt
-	if a.isShort {
-		s = &j.short.Attempt
-	} else {
-		s = &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
-		s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	s := &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
+	s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	if j.isSteady && a.hidesWrites { // they will have changed, so a run on them would be wasted
+		s.Inputs = nil
 	}
 	s.Owner, s.Vouchers, a.claims = a, a.vouchers(), nil
 	if j.hasHelp {

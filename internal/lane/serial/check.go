@@ -9,7 +9,7 @@ import (
 // Check recounts what the lane keeps count of, and makes sure that every job has something to wake it.
 // It is for tests: it must follow a Flush, and takes time in proportion to all that the lane holds.
 func (l *Lane) Check() error {
-	type totals struct{ jobs, clientsJobs, queued, inStrands, unfinished, inChain, guessing, owed int }
+	type totals struct{ jobs, clientsJobs, queued, inStrands, unfinished, inChain, guessing int }
 	var counted totals
 	for _, tag := range slices.Sorted(maps.Keys(l.senders.byTag)) {
 		s, unfinished, hiding, inTrains := l.senders.byTag[tag], 0, 0, 0
@@ -25,9 +25,6 @@ func (l *Lane) Check() error {
 			}
 			if j.attempt != nil {
 				unfinished++
-			}
-			if a := j.attempt; a != nil && a.isShort && a.phase == placed {
-				counted.owed += int(j.cost) * len(j.short.paces)
 			}
 			if j.attempt != nil && j.attempt.hidesWrites {
 				hiding++
@@ -54,12 +51,9 @@ func (l *Lane) Check() error {
 	counted.clientsJobs, counted.inChain = counted.jobs, counted.unfinished
 
 	attempts := slices.Collect(l.chain.all())
-	kept := totals{jobs: l.jobs, queued: l.queue.Len() + l.short.waiting(), inStrands: l.strands.jobs, unfinished: l.chain.unfinished, inChain: len(attempts)}
+	kept := totals{jobs: l.jobs, queued: l.queue.Len(), inStrands: l.strands.jobs, unfinished: l.chain.unfinished, inChain: len(attempts)}
 	for _, c := range l.clients.byName {
 		kept.clientsJobs, kept.guessing = kept.clientsJobs+c.jobs, kept.guessing+c.guessing
-	}
-	for i := 0; l.short.keys != nil && i < keyPaces; i++ {
-		kept.owed += int(l.short.keys[i].owed)
 	}
 	for _, s := range l.strands.all {
 		kept.queued, counted.inStrands = kept.queued+s.backlog.Len(), counted.inStrands+s.backlog.Len()

@@ -8,7 +8,6 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/fair"
 )
 
 // Handle takes the finisher's events.
@@ -45,9 +44,6 @@ func (l *Lane) placed(a *attempt, admission *protocol.Admission) {
 	a.phase, a.place, a.position, a.after, a.placedAt = placed, &admission.Place, admission.Place.Position, nil, l.clock.Now()
 	if a.isStale || a.position <= l.chain.newestBase || len(a.run.Result.Code) > 0 { // a witness of that code is as of no position
 		l.chain.passOnWrites(a)
-	}
-	if a.isShort {
-		l.short.notePlaced(a.job)
 	}
 	if admission.Previous == 0 {
 		a.previous = nil
@@ -135,9 +131,6 @@ func (a *attempt) codeOf(hashes []common.Hash) (code []protocol.CodeRef) {
 // ended moves an attempt's writes from the chain to the cells' bases.
 func (l *Lane) ended(a *attempt, e *finish.Event) {
 	j, o, position := a.job, e.Outcome, a.place.Position
-	if a.isShort {
-		l.short.noteEnded(j, e.Streak)
-	}
 	if e.Err != nil {
 		l.remove(a)
 		j.ambiguous = true
@@ -167,15 +160,7 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 		}
 	}
 	doomed := e.Doomed || a.previous != nil && a.previous.void
-	switch {
-	case a.isShort && !a.void:
-		l.learnShort(j, o)
-		l.chargeShort(j, fair.Cost(e.Took, o.GasUsed))
-	case a.isShort:
-		if l.Counts.ShortVoids++; !doomed {
-			l.shapes.noteVoid(j.shape)
-		}
-	case a.void && !doomed && !wasVoid:
+	if a.void && !doomed && !wasVoid {
 		l.chargeVoid(a, o)
 	}
 	l.remove(a)
@@ -190,7 +175,7 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 	l.Counts.Voids++
 	if !doomed {
 		s.window, s.failsAnywayUntil = max(s.window/4, leastSenderWindow), 0
-		if !wasVoid && !a.isShort {
+		if !wasVoid {
 			l.chain.blame(j, false)
 		}
 	}
@@ -202,9 +187,13 @@ func (l *Lane) ended(a *attempt, e *finish.Event) {
 func (l *Lane) finish(a *attempt, e *finish.Event) {
 	l.Counts.Finished++
 	j, o := a.job, e.Outcome
+	isSteady := j.isSteady && j.voids == 0 && l.shapes.isSteady(j.Run.Shape)
+	if isSteady {
+		l.Counts.Steady++
+	}
 	report := l.reportTo(j.gateway, 0)
 	report.Finished = append(report.Finished, protocol.Finished{
-		Ticket: j.Ticket, Place: *e.Place, Voids: j.voids,
+		Ticket: j.Ticket, Place: *e.Place, Voids: j.voids, IsSteady: isSteady,
 		Outcome:     &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output, Growth: o.Growth},
 		QueueMicros: micros(a.predictedAt - j.offeredAt), HoldMicros: micros(a.sentAt - a.predictedAt),
 		OrderMicros: micros(a.placedAt - a.sentAt), ExecuteMicros: micros(l.clock.Now() - a.placedAt),

@@ -9,7 +9,7 @@ import (
 )
 
 // A heavy job's run may take a second, so another core makes it, and the loop goes on. Its hold stops only other heavy jobs,
-// and the writers of the keys that it has read, on the short path too. Its inputs thus stand still, as if the loop had made the run.
+// and the writers of the keys that it has read. Its inputs thus stand still, as if the loop had made the run.
 type heavyHold struct {
 	hold
 	core    *core

@@ -144,7 +144,7 @@ func (l *Lane) extendHeld(j *job, p *prediction) {
 		l.reserve(p)
 	}
 	isChained := l.extendChain(j, p, j.aim, j.mayGuessInHold(now) && j.client.mayGuess())
-	if isChained && !j.client.isDistrusted(now) && !j.isHeldUntilSent() && !l.isExactOnLoose(j, p.cells) {
+	if isChained && !j.client.isDistrusted(now) && !j.isHeldUntilSent() {
 		l.endHold(j)
 	}
 }
@@ -180,7 +180,7 @@ func (l *Lane) isHeld(j *job) bool { return l.holdOf(j).job == j }
 
 func (j *job) needsHold(now time.Duration) bool {
 	rounds := roundsToHold
-	if hasHeld := j.client.held > 0 || j.client.repaidAt > now; hasHeld && j.holds == 0 && j.cost <= mostShortCost {
+	if hasHeld := j.client.held > 0 || j.client.repaidAt > now; hasHeld && j.holds == 0 && j.cost <= mostSteadyCost {
 		rounds = roundsToQueue
 	}
 	return j.Exact || j.Heavy || j.rounds+j.misses >= rounds || j.holds >= maxHolds || j.client.isDistrusted(now)
@@ -218,6 +218,11 @@ func (l *Lane) takeHold(j *job) bool {
 	case from > now:
 		l.rest(j, from)
 		return false
+	case l.recallWriters(j) && !j.hasRecalled: // so that the hold does not begin before the gateways have heard
+		j.stage, j.hasRecalled = deferred, true
+		l.queue.Charge(j.client.id, -int64(j.cost))
+		l.clock.After(l.log.Overdue(), func() { l.admit(j) })
+		return false
 	}
 	l.Counts.Holds++
 	j.holds++
@@ -232,6 +237,22 @@ func (l *Lane) takeHold(j *job) bool {
 		l.hold.keepStill(j.cells)
 	}
 	return true
+}
+
+// recallWriters has the steady writers of a job's keys come to the lane, where its hold can stop them. That is for a job which must be exact,
+// or has been void. It reports whether there may be any.
+func (l *Lane) recallWriters(j *job) bool {
+	var keys []entry.Key
+	for i := 0; (j.Exact || j.Replaces != 0) && i < len(j.cells); i++ {
+		if c := j.cells[i]; l.isLoose(c) {
+			keys = append(keys, c.key)
+		}
+	}
+	if keys != nil {
+		l.Counts.Recalls++
+		l.world.Recall(keys)
+	}
+	return keys != nil
 }
 
 // holdFor returns how long a job's next hold may last.
@@ -284,7 +305,7 @@ func (l *Lane) awaitsChain(h *hold) bool {
 	}
 }
 
-// isExactOnLoose reports whether the short path may spoil a job's attempt. That does not wait behind the chain, so the hold lasts until the attempt is sent.
+// isExactOnLoose reports whether a write that the map does not show may spoil a job's attempt.
 func (l *Lane) isExactOnLoose(j *job, cells []*cell) bool {
 	return j.Exact && slices.ContainsFunc(cells, l.isLoose)
 }

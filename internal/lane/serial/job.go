@@ -15,22 +15,18 @@ import (
 // An Offer is a gateway's transaction, decoded.
 type Offer struct {
 	protocol.Offered
-	Tx        *evm.Tx
-	shape     uint64 // its ID, or 0
-	variables uint64 // see variablesOf
-	hasHelp   bool   // its gateway has told the results of precompiles
-	wasBehind bool   // only its block has kept it off the short path
-	wasSteady bool   // so it has had its chance of the short path
-	family    protocol.Family
-	// short is nil unless it is on the short path. Until it leaves that, its keys have no cells.
-	short *shortAttempt
+	Tx *evm.Tx
+	// isSteady means that calls like it could skip the lane when it came.
+	isSteady bool
+	hasHelp  bool // its gateway has told the results of precompiles
+	family   protocol.Family
 
 	cells      []*cell          // one for each of its Keys
 	watched    []*cell          // those of them that are neither loose nor code that exists
-	written    []*cell          // those of watched that the gateway's run wrote
+	written    []*cell          // those of watched that the gateway's run wrote, and perhaps a loose one that is its hottest
 	news       []offeredWitness // those of its witnesses that their cells lacked
 	senderTag  uint64
-	senderCell *cell  // may be nil on the short path
+	senderCell *cell
 	hottest    *cell  // of all those
 	generation uint32 // the table's, when they were looked up
 	memory     runMemory
@@ -63,10 +59,8 @@ func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
 	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
 	o := &Offer{Offered: *offered, Tx: tx, family: protocol.FamilyOf(tx.Data)}
 	o.Verified, o.hasHelp = nil, len(offered.Verified) > 0
-	o.shape = shapeOf(o, l.config.Cache)
-	o.variables = variablesOf(o)
-	o.short = l.shortAttemptOf(o)
-	if n := len(o.Keys) + spareClaims; o.short == nil && n <= keptUses { // a larger offer may wait long, and should take little meanwhile
+	o.isSteady = l.judgeSteady(o)
+	if n := len(o.Keys) + spareClaims; n <= keptUses { // a larger offer may wait long, and should take little meanwhile
 		o.memory = runMemory{make([]evm.Access, 0, n), make(entry.Claims, n), make([]common.Hash, n)}
 	}
 	l.table.findCells(o)
@@ -116,6 +110,7 @@ type job struct {
 	hasListened  bool // see awaitsWrite
 	wasPredicted bool // and so its gateway's witnesses have been absorbed
 	hasWaited    bool // for another strand's train, since its last run
+	hasRecalled  bool // see recallWriters
 	wasOvertaken bool // a slow run of it on a worker has not stood
 
 	footprint    footprint // of the first of its slow runs that made the same claims as the last
@@ -144,6 +139,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 	g, now := l.gateway(gatewayName), l.clock.Now()
 	for _, offer := range offers {
 		l.Counts.Offers++
+		l.shapes.noteVoids(offer)
 		s := l.senderOf(offer)
 		if twin := s.at(offer.Tx.Nonce); twin != nil {
 			l.takeTwin(twin, g, offer)
@@ -182,10 +178,7 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 // admit queues a job that has no attempt, if it is its turn.
 func (l *Lane) admit(j *job) {
 	j.stage, j.attempt, j.blockAt = atHand, nil, 0
-	if j.short != nil && l.admitShort(j) {
-		return
-	}
-	l.leaveShortPath(j)
+	j.sender.needsOwnWrites = j.sender.needsOwnWrites && j.Tx.Nonce < j.sender.neededOwnAt+ownWritesFor
 	if j.followsRun() || l.takeTurn(j) {
 		j.queuedAt, j.backlog = l.clock.Now(), nil
 		j.join(&l.queue)
@@ -280,7 +273,6 @@ func (l *Lane) forget(j *job) {
 // retry has a job that has no attempt queue again, after those of the fetches that are open.
 func (l *Lane) retry(j *job, fetches []*fetch.Fetch) {
 	l.endHold(j)
-	l.leaveShortPath(j)
 	if anyOpen(fetches) {
 		l.stepAside(j, fetches)
 	} else {

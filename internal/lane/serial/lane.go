@@ -4,7 +4,7 @@
 // attempt to its chain. For a key that it lacks it guesses, and goes on while the witness is fetched. Attempts are handed
 // to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun.
 //
-// Calls whose keys don't follow the values need no prediction, and take a short path (short.go). The calls may be divided
+// Calls whose keys don't follow the values need no prediction, and the lane tells their gateways so (shape.go). The calls may be divided
 // among several nodes, and among several loops of each (node.go).
 //
 // Under load, workers make the runs, and the loop only checks and appends them. See strand.go and worker.go.
@@ -27,7 +27,6 @@ package serial
 import (
 	"cmp"
 	"reflect"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -58,8 +57,9 @@ type World interface {
 	fetch.Hosts
 	// Submit gives attempts to the lane's finisher.
 	Submit([]*finish.Attempt)
-	// Reserve is the finisher's.
+	// Reserve and Recall are the finisher's.
 	Reserve(keys []entry.Key)
+	Recall(keys []entry.Key)
 	Report(gateway string, report *protocol.ReportRequest)
 	// Lap returns how long the lane's core has worked since the last call. It has run so much gas meanwhile.
 	Lap(gas uint64) time.Duration
@@ -78,7 +78,7 @@ type Config struct {
 	Interprets bool
 	// Mispredict, if set, may spoil what each run writes. That can cost time, but never a right answer.
 	Mispredict func(*predict.Run)
-	// Penalty, unless it is 0, replaces usualPenalty. With a small one, a test's few transactions take the short path, and leave it.
+	// Penalty, unless it is 0, replaces usualPenalty. With a small one, a test's few transactions become steady, and cease to be.
 	Penalty int
 }
 
@@ -86,20 +86,21 @@ type Config struct {
 type Counts struct {
 	Offers, Finished, Returned, Repeated uint64 // Repeated ones are of jobs that it had already
 
-	Runs              uint64 // on the loop, or heavy
-	RunsAhead, Stood  uint64 // on workers, and those of them that were of use
-	Short, ShortVoids uint64 // attempts that took the short path, and those of them that were void
-	Guesses           uint64 // attempts that entered the chain before their witnesses had come
-	Walks             uint64
-	Reruns            uint64 // of the runs, those made in walks
-	StepsAside        uint64 // waits outside the chain, for witnesses or code
-	Listened          uint64 // waits for the value of a write from outside the map
-	Holds             uint64 // times that the lane served one transaction alone
-	Reservations      uint64 // times that it kept the keys of one transaction still
-	Scouts            uint64 // runs that waited for each witness
-	TurnedDown        uint64
-	Late              uint64 // predictions that missed their block
-	Voids             uint64
+	Runs             uint64 // on the loop, or heavy
+	RunsAhead, Stood uint64 // on workers, and those of them that were of use
+	Steady           uint64 // finished offers whose gateways were told that such calls may skip the lane
+	Recalls          uint64 // times that it called the steady writers of a job's keys back to the lane
+	Guesses          uint64 // attempts that entered the chain before their witnesses had come
+	Walks            uint64
+	Reruns           uint64 // of the runs, those made in walks
+	StepsAside       uint64 // waits outside the chain, for witnesses or code
+	Listened         uint64 // waits for the value of a write from outside the map
+	Holds            uint64 // times that the lane served one transaction alone
+	Reservations     uint64 // times that it kept the keys of one transaction still
+	Scouts           uint64 // runs that waited for each witness
+	TurnedDown       uint64
+	Late             uint64 // predictions that missed their block
+	Voids            uint64
 }
 
 // Add adds another lane's.
@@ -132,12 +133,8 @@ type Lane struct {
 	// holdsHad counts those of the saved jobs that have been returned for a group. Otherwise one whose group pauses now and then would never get to its reservation.
 	holdsHad lru.BasicLRU[common.Hash, int]
 
-	short    shortPath
 	shapes   shapes
 	steering *steering
-	seconds  *seconds
-	// shortBlock and shortTime are those of latestBlock in the last step, for Decode.
-	shortBlock, shortTime atomic.Uint64
 
 	table   table
 	chain   chain
@@ -158,14 +155,13 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.seat.Node, l.seat.attempts = config.Name, map[protocol.Family]int32{}
 	l.fetcher.OnWitness = l.witnessArrived
 	l.senders.byTag, l.clients.byName = map[uint64]*sender{}, map[string]*client{}
-	l.steering, l.seconds = new(steering), new(seconds)
+	l.steering = new(steering)
 	l.table.cache, l.table.steering = config.Cache, l.steering
 	l.shapes.byID, l.shapes.penalty = map[uint64]*shape{}, cmp.Or(config.Penalty, usualPenalty)
 	l.steering.penalty = int64(l.shapes.penalty)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
 	l.heavy.core, l.holdsHad = l.newCore(), lru.NewBasicLRU[common.Hash, int](mostReturned)
 	l.startStrands()
-	l.short.cores = time.Duration(max(len(l.strands.all), 1))
 	return l
 }
 
@@ -184,8 +180,6 @@ func (l *Lane) Flush() time.Duration {
 		l.checkOnParticipants()
 		l.sweepReservation()
 	}
-	l.flushFinal()
-	l.publishBlock()
 	l.world.Lap(0)
 	unsent, wasHeld := len(l.chain.unsent), l.hold.job != nil
 	due := l.sendReady()
@@ -194,7 +188,6 @@ func (l *Lane) Flush() time.Duration {
 	if wasHeld && len(l.chain.unsent) < unsent || due <= now || l.work() {
 		due = now // to send its attempts, by a clock that has moved on
 	}
-	due = min(due, l.sendShort())
 	if l.jobs > 0 {
 		due = min(due, now+sweepEvery)
 	}
@@ -224,7 +217,7 @@ func (l *Lane) workOnce(spent time.Duration) time.Duration {
 		return took
 	}
 	j := l.dequeue(false)
-	if l.awaitsHold(j) || l.joinsShortPath(j) || !l.takeTurn(j) || l.awaitsWrite(j) {
+	if l.awaitsHold(j) || !l.takeTurn(j) || l.awaitsWrite(j) {
 		return time.Nanosecond
 	}
 	l.returnCredit(j)

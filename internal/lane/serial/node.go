@@ -25,8 +25,7 @@ type Node struct {
 // Join takes lanes that have yet to take a step.
 func Join(lanes []*Lane) *Node {
 	for i, l := range lanes {
-		l.short.cores = lanes[0].short.cores // any one of them may have most of the short path
-		l.seat.Loop, l.steering, l.table.steering, l.seconds = uint8(i), lanes[0].steering, lanes[0].steering, lanes[0].seconds
+		l.seat.Loop, l.steering, l.table.steering = uint8(i), lanes[0].steering, lanes[0].steering
 	}
 	return &Node{lanes: lanes}
 }
@@ -44,7 +43,7 @@ func (n *Node) Decode(offered *protocol.Offered) (_ *Offer, loop int, _ error) {
 	if loop > 0 && !n.isDivided.Load() {
 		n.isDivided.Store(true)
 	}
-	n.Tally.Note(offered, o.family, o.short == nil, l.steering.isLoose)
+	n.Tally.Note(offered, o.family, l.steering.isLoose)
 	return o, loop, nil
 }
 

@@ -158,9 +158,7 @@ func (l *Lane) walkSent(a *attempt) (gas uint64) {
 			l.noteOverwritten(u)
 		}
 	}
-	if doomed := a.previous != nil && a.previous.void; a.isShort {
-		a.void = doomed
-	} else if a.phase != spoiled && (changed || doomed && !a.void) {
+	if doomed := a.previous != nil && a.previous.void; a.phase != spoiled && (changed || doomed && !a.void) {
 		l.chain.culprit.spoil(a)
 		gas = l.rerunWithinClaims(a, doomed)
 	}
@@ -181,7 +179,7 @@ func (l *Lane) noteOverwritten(u *use) {
 	if u.from != nil || !cache.IsVariable(&c.key) || len(*keys) == mostOverwritten || slices.Contains(*keys, c.key) {
 		return
 	}
-	if !l.config.Cache.Look(&c.key, c.tag).Hot {
+	if known := l.config.Cache.Look(&c.key, c.tag); !known.IsHotFor(true) {
 		*keys = append(*keys, c.key)
 	}
 }
@@ -256,7 +254,7 @@ func (l *Lane) walkUnsent(a *attempt) {
 	if !late && (!changed || j.Exact) { // an exact one is to be turned down: see hold
 		return
 	}
-	if a.isShort || j.needsHoldAfter(late) {
+	if j.needsHoldAfter(late) {
 		if misled != nil {
 			j.rounds++
 		}

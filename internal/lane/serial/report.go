@@ -50,13 +50,7 @@ func (l *Lane) returnCredit(j *job) {
 // would only give them more. And it is no less than its gateway's work in its flow: the queue is by age, so an old job does not wait for that.
 func (l *Lane) waitOf(j *job) time.Duration {
 	c := j.client
-	if j.backlog == &l.short.queue && !l.short.isBacklogged { // its whole queue leaves in this step
-		return max(l.clock.Now()-j.queuedAt, time.Microsecond)
-	}
 	cost, inFlow := c.cost, l.queue.LenOf(c.id, j.Flow)
-	if j.short != nil {
-		cost, inFlow = j.cost, 0
-	}
 	ofClient := time.Duration(c.queued) * cost
 	if j.backlog != nil {
 		inFlow += j.backlog.LenOf(c.id, j.Flow)

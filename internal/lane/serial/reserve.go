@@ -220,21 +220,6 @@ func (l *Lane) writesAny(p *prediction, test func(*cell) bool) bool {
 	return false
 }
 
-// claimsStillKey reports whether a job's gateway has found it to write a key that this lane or another keeps still.
-func (l *Lane) claimsStillKey(j *job) bool {
-	known := l.config.Cache
-	if l.reserved.job == nil && l.heavy.job == nil && !known.HasReserved() {
-		return false
-	}
-	return slices.ContainsFunc(j.short.Claims, func(claim entry.Claim) bool {
-		if !claim.Write {
-			return false
-		}
-		c := l.table.find(known.Tag(&claim.Key))
-		return c != nil && (c.reserved || c.isLocked.Load()) || known.IsReserved(&claim.Key)
-	})
-}
-
 // reservedElsewhere returns a key that a run writes, and that another lane keeps still, or nil.
 func (l *Lane) reservedElsewhere(p *prediction) *entry.Key {
 	if r := &l.reserved; r.job != nil || l.clock.Now() < r.echoEnd {

@@ -42,7 +42,7 @@ type sender struct {
 	unfinished int  // attempts
 	hiding     int  // those of them that hide writes
 	blocked    *job // waits for one of them to end
-	// needsOwnWrites means that its jobs are all predicted, hide no writes, and wait for the attempts that do.
+	// needsOwnWrites means that its jobs hide no writes, and wait for the attempts that do.
 	needsOwnWrites   bool
 	failsAnywayUntil uint64 // the first nonce that may wait for them again. A void resets it
 	neededOwnAt      uint64 // the last nonce that waited for them

@@ -1,43 +1,38 @@
 package serial
 
 import (
-	"encoding/binary"
 	"maps"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/platform/fair"
 )
 
 const (
-	// Each miss must be made up for by usualPenalty predictions that fit. So at most about one in usualPenalty of a shape's calls is void on the short path.
+	// Each miss must be made up for by usualPenalty predictions that fit. So at most about one in usualPenalty of a shape's calls is void for having skipped the lane.
 	usualPenalty = 2048
 	// A new shape begins with one part in newShapeShare of that, and none owes for more than mostMisses.
 	newShapeShare = 16
 	mostMisses    = 16
 
-	// Dearer calls are always predicted, which keeps them from outrunning the finisher.
-	mostShortGas  = fair.GasBudget / 3
-	mostShortCost = fair.SlowRun / 6
+	// More expensive calls are always predicted, which keeps them from outrunning those who finish them.
+	mostSteadyCost = fair.SlowRun / 6
 
 	// A shape is forgotten once it has not been used for shapeLife.
 	shapeLife  = 10 * time.Second
 	mostShapes = 1 << 14
 )
 
-// A shape is a kind of call: those whose gateways' runs began at the same function, ran code of the same length, read and wrote in the same
-// pattern, took about as much gas, and all succeeded or all failed.
+// A shape is what the lane knows of the calls with one predict.Run.Shape.
 // A run in the lane fits if it stays within the claims of its gateway's run, and otherwise misses.
 //
-// A shape is steady if its runs have lately all fitted. Its calls then need no prediction. See short.go.
+// A shape is steady if its runs have lately all fitted. Its calls then need no prediction, and
+// skip the lane unless they steer others (steering.go). Their gateways go on offering a few: see package gateway/steady.
 type shape struct {
 	owed     int           // predictions that must fit before it is steady
 	cost     time.Duration // of its runs, on average
@@ -52,40 +47,13 @@ type shapes struct {
 	sweptAt time.Duration
 }
 
-// shapeOf returns the ID of an offer's shape, or 0 if the offer must be predicted in any case.
-func shapeOf(o *Offer, known *cache.Cache) uint64 {
-	run := &o.Run
-	isRetry := o.Replaces != 0 || o.Exact || o.Insists
-	isLarge := o.Heavy || run.Gas > mostShortGas || entry.ClaimedLogs(run.Logs) > limits.OrdinaryLogs || len(o.Keys) > keptUses
-	if isRetry || isLarge || o.Delegations != "" || run.Gas == 0 || len(run.Inputs) != len(o.Keys) {
-		return 0
-	}
-	var selector [8]byte
-	copy(selector[:4], o.Tx.Data)
-	if !run.Succeeded {
-		selector[7] = 1
-	}
-	id := entry.Mix(known.Seed, binary.LittleEndian.Uint64(selector[:])|uint64(bits.Len64(run.Gas))<<48)
-	id = entry.Mix(id, uint64(run.Logs))
-	for i := range o.Keys {
-		c := &o.Keys[i]
-		word := uint64(c.Kind)
-		switch {
-		case c.Kind == entry.Code && c.Write: // later calls have to find the new code in the map
-			return 0
-		case c.Kind == entry.Code && entry.IsCodeHash(c.Value):
-			code, ok := known.Codes.Get(c.Value)
-			if !ok { // a prediction fetches it
-				return 0
-			}
-			word = uint64(len(code)) << 8 // and not its hash, which follows its immutables
-		case c.Write:
-			word = ^word
-		}
-		id = entry.Mix(id, word)
-	}
-	return id | 1
+// judgeSteady reports whether calls like an offer may skip the lane, and credits their contracts. Any goroutine may call it.
+func (l *Lane) judgeSteady(o *Offer) bool {
+	_, isSteady := l.shapes.steady.Load(o.Run.Shape)
+	return isSteady && l.steering.letsPass(o.Keys, 1+int64(o.Skips.Calls))
 }
+
+func (all *shapes) isSteady(id uint64) bool { return all.byID[id] != nil && all.byID[id].isSteady }
 
 // A fit says how a job's first run compares with its gateway's.
 type fit uint8
@@ -94,17 +62,13 @@ const (
 	notCompared fit = iota
 	fits
 	misses
-	fitsLater // in a later second. See seconds
 )
 
-// fitOf says whether the job would have been void on the short path, had its inputs been those of a run.
+// fitOf says whether the job would have been void with its gateway's claims, had its inputs been those of a run.
 func (j *job) fitOf(p *prediction) fit {
+	isSameBlock := (j.Run.Block == 0 || j.Run.Block == p.Env.Block) && (j.Run.Time == 0 || j.Run.Time == p.Env.Time)
 	switch {
-	case j.shape == 0 || j.wasPredicted || !j.suitsNumber(&p.Env) || p.Lacks.Hash != (common.Hash{}):
-	case !j.suitsTime(&p.Env):
-		if j.Run.Succeeded == (p.Result.Err == nil) && j.claimsCover(p) {
-			return fitsLater
-		}
+	case j.Run.Shape == 0 || len(j.Run.Inputs) != len(j.Keys) || j.wasPredicted || !isSameBlock || p.Lacks.Hash != (common.Hash{}):
 	case j.claimsCover(p):
 		return fits
 	default:
@@ -138,27 +102,24 @@ func (l *Lane) notePrediction(j *job, p *prediction) {
 		l.chargeRescue(j, p)
 	}
 	all := &l.shapes
-	s := all.byID[j.shape]
+	s := all.byID[j.Run.Shape]
 	switch {
-	case p.fit == notCompared, p.fit == fitsLater, s == nil && len(all.byID) >= mostShapes:
+	case p.fit == notCompared, s == nil && len(all.byID) >= mostShapes:
 		return
 	case s == nil:
 		s = &shape{owed: all.penalty / newShapeShare, cost: j.cost}
-		all.byID[j.shape] = s
+		all.byID[j.Run.Shape] = s
 	}
 	s.usedAt = l.clock.Now()
 	s.noteCost(j.cost)
 	switch {
 	case p.fit == fits:
-		all.settle(j.shape, s, -1)
+		all.settle(j.Run.Shape, s, -1)
 		return
 	case p.missedOnLoose && s.isSteady: // the map's loose values may be older than the gateway's. Voids will tell
 		return
 	}
-	all.settle(j.shape, s, all.penalty)
-	if !j.Run.Succeeded { // see leastShare
-		return
-	}
+	all.settle(j.Run.Shape, s, all.penalty)
 	for _, contract := range p.steeredBy {
 		l.steering.charge(contract, l.steering.penalty/lesserShare)
 	}
@@ -166,17 +127,17 @@ func (l *Lane) notePrediction(j *job, p *prediction) {
 
 func (s *shape) noteCost(cost time.Duration) { s.cost += (cost - s.cost) / 32 }
 
-// noteVoid takes the shape of an attempt that was void on the short path.
-func (all *shapes) noteVoid(id uint64) {
-	if s := all.byID[id]; s != nil {
-		all.settle(id, s, all.penalty)
+// noteVoids takes those that an offer tells of.
+func (all *shapes) noteVoids(o *Offer) {
+	if s := all.byID[o.Run.Shape]; o.Skips.Voids > 0 && s != nil {
+		all.settle(o.Run.Shape, s, int(min(o.Skips.Voids, mostMisses))*all.penalty)
 	}
 }
 
 // settle changes what a shape owes.
 func (all *shapes) settle(id uint64, s *shape, more int) {
 	s.owed = min(max(s.owed+more, 0), mostMisses*all.penalty)
-	isSteady := s.owed == 0 && s.cost <= mostShortCost
+	isSteady := s.owed == 0 && s.cost <= mostSteadyCost
 	switch {
 	case isSteady && !s.isSteady:
 		all.steady.Store(id, nil)

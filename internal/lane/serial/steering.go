@@ -26,7 +26,7 @@ const (
 
 // steering knows which contracts' values decide what keys a call needs, as a counter's or a list's do.
 //
-// The map hears of the short path's writes only once they are final. So a call that writes a steering contract is predicted, even if its own
+// The map hears of the writes that skip the lane only once they are settled. So a call that writes a steering contract is predicted, even if its own
 // shape is steady. A contract that steady calls often write, and that has done little harm, is loose: the chain does not follow its values.
 //
 // Each contract has an account. A steady call that writes it earns one, and any sign that it has steered is paid for. It counts as
@@ -71,8 +71,8 @@ func (s *steering) sweep() {
 	}
 }
 
-// letsPass takes the claims of a steady call, and reports whether it may take the short path.
-func (s *steering) letsPass(claims entry.Claims) bool {
+// letsPass takes the claims of a steady call that stands for so many, and reports whether such calls may skip the lane.
+func (s *steering) letsPass(claims entry.Claims, calls int64) bool {
 	passes, written := true, make([]common.Address, 0, 8)
 	for i := range claims {
 		c := &claims[i]
@@ -80,7 +80,7 @@ func (s *steering) letsPass(claims entry.Claims) bool {
 			continue
 		}
 		written = append(written, c.Address)
-		if a := s.open(c.Address); a != nil && a.credit.Load() < mostMisses*s.penalty && a.credit.Add(1) <= 0 {
+		if a := s.open(c.Address); a != nil && a.credit.Load() < mostMisses*s.penalty && a.credit.Add(min(calls, s.penalty)) <= 0 {
 			passes = false
 		}
 	}

@@ -172,7 +172,7 @@ func (l *Lane) route(j *job, from *strand) {
 		l.requeue(j)
 		return
 	}
-	if l.joinsShortPath(j) || !j.followsRun() && !l.takeTurn(j) {
+	if !j.followsRun() && !l.takeTurn(j) {
 		return
 	}
 	l.renewCells(j.Offer)

@@ -145,7 +145,7 @@ func (ch *chain) setUses(a *attempt, uses []use) {
 	ch.passOnWrites(a)
 }
 
-// isAllLoose reports whether a run has writes, and all of them are loose. They are then hidden from the map, like the short path's among
+// isAllLoose reports whether a run has writes, and all of them are loose. They are then hidden from the map, like the steady calls' among
 // which they fall. To hide only some would show a state that never was, such as a pool's new reserves with its old balances.
 //
 // That holds even if the run has read predictions. If such runs showed their writes, a busy key would stay predicted for ever.

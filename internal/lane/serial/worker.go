@@ -16,8 +16,6 @@ type Workers interface {
 	Count() int
 	// Start has a worker call run, after all that it was given before. Then done is called within a step, in the same order.
 	Start(worker int, run func(Lap), done func())
-	// Spare has any other core call run.
-	Spare(run func())
 }
 
 // A Lap is World.Lap for a worker.

@@ -29,6 +29,7 @@ const (
 	Misleading // a write of the key has spoiled a prediction
 	Reserved   // the lane keeps the key still for one transaction, so its writers are to go there
 	InBlock    // the tag is no key's, but the number of the block that the next entries are in
+	Recalled   // its writers are to go to the lane, which may have to stop them
 
 	newsBits = 3
 )

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyTransactionsMovesAndTeamsAreIrreplaceable(t *testing.T) {
 	others := &SubmitRequest{
-		Gateway: "gateway-0", Code: [][]byte{{1}}, Settled: []entry.Settlement{{}}, Grown: []entry.Growth{{}}, Misleading: []entry.Key{{}}, Reserved: []entry.Key{{}},
+		Gateway: "gateway-0", Code: [][]byte{{1}}, Settled: []entry.Settlement{{}}, Grown: []entry.Growth{{}}, Misleading: []entry.Key{{}}, Reserved: []entry.Key{{}}, Recalled: []entry.Key{{}},
 		Delayed: []entry.Position{1}, Refusals: new(RefusalReport), Credits: new(CreditReport), Cursor: new(CursorChange),
 	}
 	for name, c := range map[string]struct {

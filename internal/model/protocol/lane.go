@@ -12,7 +12,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple OfferRequest Offered RunSummary ReportRequest Taken Finished Returned CodeRef Addition
+//msgp:tuple OfferRequest Offered RunSummary Skips ReportRequest Taken Finished Returned CodeRef Addition
 
 var (
 	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
@@ -35,6 +35,7 @@ type Offered struct {
 	Raw    []byte
 	Keys   entry.Claims // in the order in which the gateway's run used them
 	Run    RunSummary
+	Skips  Skips // of its shape, since the pool's last such offer
 
 	Delegations entry.Delegations // as that run assumed
 	Verified    []byte            // the signatures and proofs that the run has checked: see evm.Remember
@@ -58,18 +59,21 @@ type Offered struct {
 	Payer    Payer // for its submissions
 }
 
-// A RunSummary is the rest of a gateway's run. With that the lane can submit the gateway's own claims, in place of a prediction.
-// It is zero if the lane must not do that.
+// A RunSummary is the rest of a gateway's run. By that the lane learns whether such runs' claims would have been right.
+// It is zero if the run has made a wrong guess.
 type RunSummary struct {
 	Succeeded bool
 	Gas       uint64
 	Logs      uint32
-	Extra     entry.Claims // that need no witness
+	Shape     uint64 // see predict.Run.Shape. It is 0 if the call could not skip the lane anyway
 	// Block and Time are those that the run has read, or 0.
 	Block, Time uint64
 	// Inputs has the Fingerprint of the value that it took for each key, which may be newer than the key's witness.
 	Inputs []byte
 }
+
+// Skips counts the calls on hot keys that a pool has submitted without the lane, and its attempts of their shape that were void.
+type Skips struct{ Calls, Voids uint32 }
 
 // Fingerprint returns a byte that usually differs between two values.
 func Fingerprint(value *common.Hash) byte { return byte(xxhash.Sum64(value[:])) }
@@ -123,10 +127,11 @@ type Taken struct {
 
 // Finished has the final outcome of an offer, as far as its receipt needs it. Its attempt was submitted after the offer was first made.
 type Finished struct {
-	Ticket  uint64
-	Place   entry.Place
-	Outcome *entry.Outcome
-	Voids   uint8
+	Ticket   uint64
+	Place    entry.Place
+	Outcome  *entry.Outcome
+	Voids    uint8
+	IsSteady bool // calls of its Shape may skip the lane
 	// How long the last attempt waited for the lane's core, outside the log, for its position, and for its outcome.
 	QueueMicros, HoldMicros, OrderMicros, ExecuteMicros uint32
 }

@@ -58,6 +58,7 @@ func TestTheLargestTransactionFitsInEveryMessage(t *testing.T) {
 		Code:        slices.Repeat([][]byte{make([]byte, params.MaxCodeSize)}, limits.Codes),
 		Settled:     slices.Repeat([]entry.Settlement{o.Settlement(e.Sender, 0)}, 5),
 		Misleading:  make([]entry.Key, 5*limits.Claims),
+		Recalled:    make([]entry.Key, limits.Claims),
 		Reserved:    make([]entry.Key, 5*limits.Claims),
 		Submissions: slices.Repeat([]Submission{{Attempt: e.Attempt}}, 5),
 	}
@@ -70,6 +71,7 @@ func TestTheLargestTransactionFitsInEveryMessage(t *testing.T) {
 			t.Fatal("a piece does not say whose it is")
 		}
 		joined.Code, joined.Settled = append(joined.Code, piece.Code...), append(joined.Settled, piece.Settled...)
+		joined.Recalled = append(joined.Recalled, piece.Recalled...)
 		joined.Reserved = append(joined.Reserved, piece.Reserved...)
 		joined.Misleading, joined.Submissions = append(joined.Misleading, piece.Misleading...), append(joined.Submissions, piece.Submissions...)
 	}

@@ -5327,8 +5327,8 @@ func (z *FindRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finished) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
@@ -5345,6 +5345,7 @@ func (z *Finished) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.Voids)
+	o = msgp.AppendBool(o, z.IsSteady)
 	o = msgp.AppendUint32(o, z.QueueMicros)
 	o = msgp.AppendUint32(o, z.HoldMicros)
 	o = msgp.AppendUint32(o, z.OrderMicros)
@@ -5360,8 +5361,8 @@ func (z *Finished) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5393,6 +5394,11 @@ func (z *Finished) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Voids, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	z.IsSteady, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsSteady")
 		return
 	}
 	z.QueueMicros, bts, err = msgp.ReadUint32Bytes(bts)
@@ -5427,7 +5433,7 @@ func (z *Finished) Msgsize() (s int) {
 	} else {
 		s += z.Outcome.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -11754,8 +11760,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -11770,6 +11776,10 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Skips.Calls)
+	o = msgp.AppendUint32(o, z.Skips.Voids)
 	o, err = z.Delegations.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Delegations")
@@ -11812,8 +11822,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 22 {
-		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
+	if zb0001 != 23 {
+		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11844,6 +11854,26 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Run.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Skips.Calls, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips", "Calls")
+		return
+	}
+	z.Skips.Voids, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips", "Voids")
 		return
 	}
 	bts, err = z.Delegations.UnmarshalMsg(bts)
@@ -11892,13 +11922,13 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Replaces")
 			return
 		}
-		z.Replaces = entry.Position(zb0002)
+		z.Replaces = entry.Position(zb0003)
 	}
 	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -11930,14 +11960,14 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Admitted == nil {
 			z.Admitted = new(Addition)
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Admitted")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 			return
 		}
 		z.Admitted.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -11962,7 +11992,7 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
@@ -17888,11 +17918,7 @@ func (z *RunSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Succeeded)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint32(o, z.Logs)
-	o, err = z.Extra.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Extra")
-		return
-	}
+	o = msgp.AppendUint64(o, z.Shape)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendBytes(o, z.Inputs)
@@ -17926,9 +17952,9 @@ func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Logs")
 		return
 	}
-	bts, err = z.Extra.UnmarshalMsg(bts)
+	z.Shape, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Extra")
+		err = msgp.WrapError(err, "Shape")
 		return
 	}
 	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
@@ -17952,7 +17978,7 @@ func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RunSummary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + z.Extra.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
 	return
 }
 
@@ -19610,6 +19636,48 @@ func (z *Silence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Skips) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Calls)
+	o = msgp.AppendUint32(o, z.Voids)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Skips) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Calls, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Calls")
+		return
+	}
+	z.Voids, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Skips) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -20843,8 +20911,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -20967,6 +21035,14 @@ func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
 	for za0009 := range z.Passed {
 		o = msgp.AppendString(o, z.Passed[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recalled)))
+	for za0010 := range z.Recalled {
+		o, err = z.Recalled[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled", za0010)
+			return
+		}
 	}
 	return
 }
@@ -21361,6 +21437,27 @@ func (z *SubmitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled")
+			return
+		}
+		if cap(z.Recalled) >= int(zb0013) {
+			z.Recalled = (z.Recalled)[:zb0013]
+		} else {
+			z.Recalled = make([]entry.Key, zb0013)
+		}
+		for za0010 := range z.Recalled {
+			bts, err = z.Recalled[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recalled", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -21441,6 +21538,10 @@ func (z *SubmitFields) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0009 := range z.Passed {
 		s += msgp.StringPrefixSize + len(z.Passed[za0009])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Recalled {
+		s += z.Recalled[za0010].Msgsize()
 	}
 	return
 }

@@ -80,29 +80,30 @@ type SubmitRequest struct {
 	Packed []byte
 	// IsCompressed says that Packed is compressed for its way to the leader, which expands it again.
 	IsCompressed bool
-	Division     uint64    // the Version that the node has
-	Proposed     *Division // by the named lane, with the Version that it is to replace
-	Passed       []string  // lanes that have failed this gateway, so that it uses its own in their place
+	Division     uint64      // the Version that the node has
+	Proposed     *Division   // by the named lane, with the Version that it is to replace
+	Passed       []string    // lanes that have failed this gateway, so that it uses its own in their place
+	Recalled     []entry.Key // whose writers are not to skip the lane for a moment. They are passed on in updates
 }
 
 // SubmitFields are those of a SubmitRequest, with their generated encoding.
 type SubmitFields SubmitRequest
 
-var submitTuple = packing.GrownTuple{Released: 15, Added: 6, Empty: "\x00\xc4\x00\xc2\x00\xc0\x90"}
+var submitTuple = packing.GrownTuple{Released: 15, Added: 7, Empty: "\x00\xc4\x00\xc2\x00\xc0\x90\x90"}
 
 // Msgsize implements msgp.Sizer.
 func (r *SubmitRequest) Msgsize() int { return (*SubmitFields)(r).Msgsize() }
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *SubmitRequest) MarshalMsg(b []byte) ([]byte, error) {
-	hasLaneNews := r.WaitedMs != 0 || r.Division != 0 || r.Proposed != nil || len(r.Passed) > 0
+	hasLaneNews := r.WaitedMs != 0 || r.Division != 0 || r.Proposed != nil || len(r.Passed)+len(r.Recalled) > 0
 	return submitTuple.Append(b, (*SubmitFields)(r), hasLaneNews || len(r.Packed) > 0 || r.IsCompressed)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *SubmitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	r.WaitedMs, r.Packed, r.IsCompressed = 0, nil, false
-	r.Division, r.Proposed, r.Passed = 0, nil, nil
+	r.Division, r.Proposed, r.Passed, r.Recalled = 0, nil, nil, nil
 	return submitTuple.Read(b, (*SubmitFields)(r))
 }
 
@@ -395,6 +396,10 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 	for _, key := range r.Reserved {
 		p := pieceFor(key.Msgsize())
 		p.Reserved = append(p.Reserved, key)
+	}
+	for _, key := range r.Recalled {
+		p := pieceFor(key.Msgsize())
+		p.Recalled = append(p.Recalled, key)
 	}
 	for _, submission := range r.Submissions {
 		p := pieceFor(submission.Msgsize())

@@ -11,8 +11,11 @@ import "time"
 
 // A Resource is a kind of thing that senders can overload. Sizes are in its own unit of work.
 type Resource struct {
-	Target       time.Duration // for the wait there
-	First, Least float64       // sizes of a window. Least is at least 1
+	Target time.Duration // for the wait there
+	// Gain, unless it is 0, is added to a window in each trip. Senders that measure the same wait then come to equal windows,
+	// and each of them lengthens that wait by twice so much work.
+	Gain         float64
+	First, Least float64 // sizes of a window. Least is at least 1
 }
 
 // A Window is one sender's at one resource. It is not safe for concurrent use.
@@ -57,7 +60,8 @@ func (w *Window) Adjust(work int, waited, trip time.Duration) {
 	case waited < r.Target/4:
 		w.size += float64(work)
 	default:
-		w.size = max(w.size+float64(work)*float64(r.Target-waited)/float64(2*max(trip, waited, r.Target)), r.Least)
+		perWork := float64(r.Target-waited)/float64(2*max(trip, waited, r.Target)) + r.Gain/max(w.size, r.Least)
+		w.size = max(w.size+float64(work)*perWork, r.Least)
 	}
 }
 

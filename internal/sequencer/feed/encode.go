@@ -64,6 +64,9 @@ func (s *scratch) encode(p *page, seed uint64) {
 	for i := range p.reserved {
 		add(&p.reserved[i], entry.Update{News: entry.Reserved})
 	}
+	for i := range p.recalled {
+		add(&p.recalled[i], entry.Update{News: entry.Recalled})
+	}
 	if len(p.batch.Entries) > 0 {
 		s.updates = (&entry.Update{Tag: p.batch.Header.Block, News: entry.InBlock}).Append(s.updates)
 	}

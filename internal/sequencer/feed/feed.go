@@ -41,11 +41,11 @@ type Feed struct {
 
 // A page is a batch, with the hints that came in its requests.
 type page struct {
-	batch                *entry.PackedBatch
-	last                 entry.Position // the batch's
-	written              []written
-	misleading, reserved []entry.Key
-	bytes                int
+	batch                          *entry.PackedBatch
+	last                           entry.Position // the batch's
+	written                        []written
+	misleading, reserved, recalled []entry.Key
+	bytes                          int
 
 	results []result // for each of the batch's entries. They alone change, under the feed's lock
 	encoding
@@ -101,6 +101,7 @@ func (p *page) tell(e entry.PackedEntry, r *result, outputs []byte) {
 
 func (f *Feed) addHints(p *page, request *protocol.SubmitRequest) {
 	p.misleading, p.reserved = append(p.misleading, request.Misleading...), append(p.reserved, request.Reserved...)
+	p.recalled = append(p.recalled, request.Recalled...)
 	for _, position := range request.Delayed {
 		if _, r := f.find(position); r != nil {
 			r.delayed = true
@@ -123,7 +124,7 @@ func (f *Feed) forget(newest *page) {
 	const perElement = int(unsafe.Sizeof(written{}) + unsafe.Sizeof(result{}))
 	b := newest.batch
 	newest.bytes += int(unsafe.Sizeof(*newest)+unsafe.Sizeof(*b)) + len(b.Bytes()) + perElement*(len(b.Entries)+len(b.Settled))
-	newest.bytes += int(unsafe.Sizeof(entry.Key{})) * (len(newest.misleading) + len(newest.reserved))
+	newest.bytes += int(unsafe.Sizeof(entry.Key{})) * (len(newest.misleading) + len(newest.reserved) + len(newest.recalled))
 	f.bytes += newest.bytes
 	for f.pages.Len() > 1 && (f.bytes > keptBytes || f.pages.Peek().batch.Header.Block+keptBlocks < b.Header.Block) {
 		f.bytes -= f.pages.Pop().bytes

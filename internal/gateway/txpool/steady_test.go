@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,10 +12,9 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
-	"weft.dev/weft/lab/known"
 )
 
-// These tests are of which calls the lane submits without a prediction.
+// These tests are of which calls skip the lane.
 
 // startWithHot returns a network in which slot 0 of each contract is hot.
 func startWithHot(t *testing.T, code map[common.Address][]byte) *network {
@@ -22,7 +22,7 @@ func startWithHot(t *testing.T, code map[common.Address][]byte) *network {
 	for address := range code {
 		contracts[address] = cluster.Account{Code: code[address]}
 	}
-	n := start(t, setup{gateways: 2, contracts: contracts})
+	n := start(t, setup{gateways: 2, forerunners: true, contracts: contracts})
 	for address := range code {
 		n.heat(entry.Key{Address: address})
 	}
@@ -30,35 +30,40 @@ func startWithHot(t *testing.T, code map[common.Address][]byte) *network {
 	return n
 }
 
-// startSteady returns a network in which the calls of nearPool, which has this code, take the short path.
+// startSteady returns a network in which the calls of nearPool, which has this code, skip the lane at both gateways.
 func startSteady(t *testing.T, code []byte) *network {
 	n := startWithHot(t, map[common.Address][]byte{nearPool: code})
 	n.perGas = 0
-	if longestOf(n.load("client", 1000, 300*ms, nearPool, firstGateway)); n.lane.Counts.Short == 0 {
-		t.Fatal("none was on the short path")
+	if longestOf(n.load("client", 1000, 300*ms, nearPool, inTurn)); n.skipped() == 0 {
+		t.Fatal("none skipped the lane")
 	}
 	return n
 }
 
-func TestOnlyCallsWhoseKeysStayTheSameTakeTheShortPath(t *testing.T) {
+func inTurn(call int) int { return call % 2 }
+
+// skipped counts the attempts on hot keys that gateways have submitted themselves.
+func (n *network) skipped() uint64 { return n.counts().Skipped }
+
+func TestOnlyCallsWhoseKeysStayTheSameSkipTheLane(t *testing.T) {
 	nft := addressIn(0, "nft")
 	n := startWithHot(t, map[common.Address][]byte{nearPool: counting(), nft: mint().Bytes()})
 	longestOf(n.load("client", 1000, 500*ms, nft, firstGateway))
-	atMost(n, "mints on the short path", n.lane.Counts.Short, 0)
+	atMost(n, "mints that skipped the lane", n.skipped(), 0)
 	longestOf(n.load("client", 1000, time.Second, nearPool, firstGateway))
-	atMost(n, "swaps that were predicted", 1000-n.lane.Counts.Short, 200)
+	atMost(n, "swaps that were predicted", 1000-n.skipped(), 200)
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
 }
 
-func TestCallsLeaveTheShortPathOnceTheirKeysBeginToMove(t *testing.T) {
+func TestCallsReturnToTheLaneOnceTheirKeysBeginToMove(t *testing.T) {
 	// It counts its calls, and reads slot 1. From the 512th on, it reads a slot that follows the count.
 	code := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.DUP1).Push(9).Op(vm.SHR, vm.MUL).Push(1).Op(vm.ADD, vm.SLOAD)
 	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
 	all := n.load("client", 1000, 1500*ms, nearPool, firstGateway)
 	atMost(n, "the longest wait", longestOf(all), 4*promptly)
-	if n.lane.Counts.ShortVoids == 0 {
-		t.Fatal("none was on the short path")
+	if n.counts().SteadyVoids == 0 {
+		t.Fatal("none skipped the lane")
 	}
 	atMost(n, "voids", n.voids(), 50)
 	n.isLeftEmpty()
@@ -71,34 +76,15 @@ func countingWithHistory() []byte {
 	return code.Append(make([]byte, done-code.Size())).Op(vm.JUMPDEST).Bytes()
 }
 
-func TestAKeyThatIsWrittenOnceASecondVoidsNothingOnTheShortPath(t *testing.T) {
+func TestAKeyThatIsWrittenOnceASecondVoidsNoSteadyCall(t *testing.T) {
 	n := startWithHot(t, map[common.Address][]byte{nearPool: countingWithHistory()})
 	longestOf(n.load("client", 500, 3*time.Second, nearPool, firstGateway))
-	atMost(n, "calls that were predicted", 1500-n.lane.Counts.Short, 250)
+	atMost(n, "calls that were predicted", 1500-n.skipped(), 250)
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
 }
 
-func TestCallsThatWaitUntilTheNextSecondStayOnTheShortPath(t *testing.T) {
-	n := startWithHot(t, map[common.Address][]byte{nearPool: countingWithHistory()})
-	longestOf(n.load("client", 1000, 800*ms, nearPool, firstGateway))
-	n.gateways[1].holdQuestions[offers] = true
-	var late []*submission
-	for _, client := range "abcdefghij" { // each has credit for all its calls
-		late = append(late, n.load(string(client), 10_000, 5*ms, nearPool, func(int) int { return 1 })...)
-	}
-	n.pass(time.Second - n.now - 20*ms)
-	longestOf(n.load("client", 1000, 40*ms, nearPool, firstGateway))
-
-	before := n.lane.Counts.Short
-	n.gateways[1].holdQuestions[offers] = false
-	longestOf(late)
-	atMost(n, "calls that were predicted", 500-(n.lane.Counts.Short-before), 100)
-	atMost(n, "voids", n.voids(), 0)
-	n.isLeftEmpty()
-}
-
-func TestCallsThatRevertTakeTheShortPathUntilTheyWouldSucceed(t *testing.T) {
+func TestCallsThatRevertArePredictedOnTheWriteThatLetsThemSucceed(t *testing.T) {
 	// With calldata it counts. Without, it reverts while the count is 0, and else counts too.
 	const open = 16
 	code := program.New().Op(vm.PUSH0, vm.SLOAD, vm.CALLDATASIZE, vm.OR).Push(open).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
@@ -106,7 +92,7 @@ func TestCallsThatRevertTakeTheShortPathUntilTheyWouldSucceed(t *testing.T) {
 	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
 	n.load("client", 1000, 500*ms, nearPool, firstGateway)
 	n.pass(promptly)
-	atMost(n, "calls that were predicted", 500-n.lane.Counts.Short, 150)
+	atMost(n, "calls that skipped the lane", n.skipped(), 0)
 
 	n.gateways[0].take(n.newAccount().call(0, nearPool, []byte{1}))
 	n.pass(ms) // its gateway has yet to hear of that write
@@ -134,8 +120,8 @@ func TestSteadyCallsArePredictedIfTheyMoveOtherCallsKeys(t *testing.T) {
 	counter, reader := addressIn(0, "tally"), addressIn(0, "chaser")
 	n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), reader: chaser(counter, vm.PUSH0, 1)})
 	stop := n.stream(ms, counter, []byte{1})
-	if n.pass(600 * ms); n.lane.Counts.Short == 0 {
-		t.Fatal("none was on the short path")
+	if n.pass(600 * ms); n.skipped() == 0 {
+		t.Fatal("none skipped the lane")
 	}
 	longestOf(n.load("other", 50, 500*ms, reader, firstGateway))
 	before := n.voids()
@@ -145,7 +131,7 @@ func TestSteadyCallsArePredictedIfTheyMoveOtherCallsKeys(t *testing.T) {
 	n.isLeftEmpty()
 }
 
-func TestACallThatNeedsItsSendersApprovalOnTheShortPathIsNotVoid(t *testing.T) {
+func TestACallThatNeedsItsSendersSteadyApprovalIsNotVoid(t *testing.T) {
 	// With calldata it approves its caller. Without, it reverts unless the caller is approved.
 	const approve, spend = 24, 32
 	code := program.New().Append(counting()).Op(vm.CALLDATASIZE).Push(approve).Op(vm.JUMPI, vm.CALLER, vm.SLOAD).Push(spend).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
@@ -155,39 +141,21 @@ func TestACallThatNeedsItsSendersApprovalOnTheShortPathIsNotVoid(t *testing.T) {
 	stop := n.stream(ms, nearPool, []byte{1})
 	n.pass(300 * ms)
 	stop()
-	a, g, before := n.newAccount(), n.gateways[0], n.lane.Counts.Short
-	both := []*submission{g.take(a.call(0, nearPool, []byte{1})), g.take(a.call(1, nearPool, nil))}
+	a, g, before := n.newAccount(), n.gateways[0], n.skipped()
+	both := []*submission{g.take(a.call(0, nearPool, []byte{1}))}
+	n.until("the approval is saved", promptly, func() bool { return len(both[0].attempts()) > 0 })
+	both = append(both, g.take(a.call(1, nearPool, nil)))
 	atMost(n, "the wait", longestOf(both), promptly)
-	if n.lane.Counts.Short != before+1 || both[1].result.Outcome.Verdict != entry.Committed {
-		t.Fatalf("%d took the short path, and the second is %v", n.lane.Counts.Short-before, both[1].result.Outcome.Verdict)
+	if n.skipped() != before+1 || both[1].result.Outcome.Verdict != entry.Committed {
+		t.Fatalf("%d skipped the lane, and the second is %v", n.skipped()-before, both[1].result.Outcome.Verdict)
 	}
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
 }
 
 // Every tenth call has calldata, and reverts.
-func TestABusySenderStaysOnTheShortPathAlthoughSomeOfItsCallsRevert(t *testing.T) {
-	const done = 24
-	code := program.New().Append(counting()).Op(vm.CALLDATASIZE, vm.ISZERO).Push(done).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
-	code.Append(make([]byte, done-code.Size())).Op(vm.JUMPDEST)
-	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
-	a, nonce := n.newAccount(), uint64(0)
-	var last *submission
-	for range 400 {
-		for i := range 10 {
-			last = n.gateways[0].take(a.call(nonce, nearPool, make([]byte, max(1-i, 0))))
-			nonce++
-		}
-		n.pass(2 * ms)
-	}
-	last.runs(5 * time.Second)
-	atMost(n, "calls that were predicted", nonce-n.lane.Counts.Short, 1000)
-	atMost(n, "voids", n.voids(), 0)
-	n.isLeftEmpty()
-}
-
 func TestALaneWhoseFinisherStallsPutsOnlySoMuchInTheLog(t *testing.T) {
-	n := startWithHot(t, map[common.Address][]byte{nearPool: counting()})
+	n := startPredicting(t, setup{gateways: 2})
 	n.perGas = 0
 	longestOf(n.load("client", 1000, 200*ms, nearPool, firstGateway))
 	n.lane.holdAnswers[coreWork] = true
@@ -199,15 +167,15 @@ func TestALaneWhoseFinisherStallsPutsOnlySoMuchInTheLog(t *testing.T) {
 	longestOf(all)
 }
 
-// The short path waits for an exact job's hold, and must not pass its attempt when that ends.
-func TestAnExactJobOnKeysThatTheShortPathWritesNeedsNoReservation(t *testing.T) {
+// The lane has to call their writers back first.
+func TestAnExactJobOnKeysThatSteadyCallsWriteNeedsNoReservation(t *testing.T) {
 	for _, op := range []vm.OpCode{vm.PUSH0, vm.NUMBER} {
 		t.Run(op.String(), func(t *testing.T) {
 			counter, reader := addressIn(0, "tally"), addressIn(0, "chaser")
 			n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), reader: chaser(counter, op, 1)})
 			n.gateways[0].take(n.newAccount().call(0, reader, nil)).runs(time.Second)
 			stop := n.stream(hop, counter, []byte{1})
-			n.until("the tally is loose", time.Second, func() bool { return n.lane.Counts.Short > 500 })
+			n.until("the tally is loose", time.Second, func() bool { return n.skipped() > 500 })
 			s := n.save("chaser", n.newAccount().call(0, reader, nil), limits.Voids)
 			s.runs(10 * time.Second)
 			t.Logf("%v %+v", s.took, n.lane.Counts)
@@ -220,27 +188,26 @@ func TestAnExactJobOnKeysThatTheShortPathWritesNeedsNoReservation(t *testing.T) 
 }
 
 // A call with very many logs must be exact from its first attempt. It is not saved, and so can have no reservation.
-func TestACallWithManyLogsOnKeysThatTheShortPathWritesIsNotRefused(t *testing.T) {
+func TestACallWithManyLogsOnKeysThatSteadyCallsWriteIsNotRefused(t *testing.T) {
 	counter, crier := addressIn(0, "tally"), addressIn(0, "crier")
 	code := program.New().StaticCall(nil, counter, 0, 0, 0, 32).Push(2 * limits.InexactLogs)
 	_, again := code.Jumpdest()
 	code.Op(vm.PUSH0, vm.PUSH0, vm.LOG0).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(again).Op(vm.JUMPI)
 	n := startWithHot(t, map[common.Address][]byte{counter: tallyCode(), crier: code.Bytes()})
 	defer n.stream(hop, counter, []byte{1})()
-	n.until("the tally is loose", time.Second, func() bool { return n.lane.Counts.Short > 500 })
+	n.until("the tally is loose", time.Second, func() bool { return n.skipped() > 500 })
 	n.gateways[0].take(n.newAccount().call(0, crier, nil)).runs(5 * time.Second)
 }
 
 // The rogue's contract has the same length and pattern of keys as the pool, but the slot that it reads follows its count.
-func TestOneClientDoesNotKeepOthersOffTheShortPath(t *testing.T) {
-	known.Bug(t, 371).FailsWith("that is more than 400")
+func TestOneClientDoesNotSendAnotherContractsCallsToTheLane(t *testing.T) {
 	reading := func(step byte) []byte {
 		return program.New().Append(counting()).Op(vm.PUSH0, vm.SLOAD, vm.PUSH1, vm.OpCode(step), vm.MUL).Push(1).Op(vm.ADD, vm.SLOAD).Bytes()
 	}
 	n := startWithHot(t, map[common.Address][]byte{nearPool: reading(0), farPool: reading(1)})
 	n.repeat(500*ms, func() { n.burst("rogue", 2, farPool, nil) })
 	longestOf(n.load("client", 1000, 2*time.Second, nearPool, firstGateway))
-	atMost(n, "calls that were predicted", 2000-n.lane.Counts.Short, 400)
+	atMost(n, "calls that were predicted", 2000-n.skipped(), 400)
 }
 
 // The bot also writes a contract that is not loose, and so shows its write of the pool. Each swap has a new selector, so it is predicted.
@@ -267,4 +234,91 @@ func TestOneShownWriteOfALoosePoolDoesNotSetWorkersAgainstEachOther(t *testing.T
 	atMost(n, "runs that were thrown away", ran-stood, calls/10)
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
+}
+
+func TestSteadyCallsGoOnWhileTheLaneStandsStill(t *testing.T) {
+	n := startSteady(t, counting())
+	n.lane.freeAt = n.now + 700*ms // its loop is busy
+	all := n.load("client", 2000, 500*ms, nearPool, inTurn)
+	n.pass(promptly)
+	atMost(n, "calls that wait for the lane", unanswered(all), len(n.gateways))
+	longestOf(all)
+	n.isLeftEmpty()
+}
+
+// Without forerunners each link of the chain would wait for another gateway's settlement.
+func TestSteadyCallsGoToTheLaneOnlyWhileForerunnersAreAway(t *testing.T) {
+	n := startSteady(t, counting())
+	load := func() (skipped uint64, longest time.Duration) {
+		before := n.skipped()
+		longest = longestOf(n.load("client", 2000, 500*ms, nearPool, inTurn))
+		return n.skipped() - before, longest
+	}
+	n.forerunners[0].paused = true
+	_, longest := load()
+	atMost(n, "the longest wait as one stops", longest, 300*ms)
+	skipped, longest := load()
+	atMost(n, "calls that skipped the lane", skipped, 0)
+	atMost(n, "the longest wait without it", longest, promptly)
+	n.forerunners[0].paused = false
+	skipped, _ = load()
+	atMost(n, "calls that did not skip the lane once it was back", 1000-skipped, 200)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+// A forerunner can run about 3,800 of the calls a second.
+func TestAnOverloadedPoolQueuesOutsideTheLogAndGivesClientsEqualShares(t *testing.T) {
+	for name, gatewayOf := range map[string]func(client, call int) int{
+		"at the same gateways": func(_, call int) int { return call % 2 },
+		"each at its own":      func(client, _ int) int { return client },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startSteady(t, counting())
+			n.perGas = 10 * time.Nanosecond
+			var sent [2][]*submission
+			flood := func(steps int, calls [2]int) (served [2]int) {
+				for client := range sent {
+					served[client] = unanswered(sent[client]) + steps*calls[client]
+				}
+				for range steps {
+					for client, all := range sent {
+						for range calls[client] {
+							all = append(all, n.gateways[gatewayOf(client, len(all))].takeFrom(fmt.Sprint(client), n.newAccount().call(0, nearPool, nil)))
+						}
+						sent[client] = all
+					}
+					n.step()
+				}
+				return [2]int{served[0] - unanswered(sent[0]), served[1] - unanswered(sent[1])}
+			}
+			flood(600, [2]int{6, 0}) // the first has its window before the second comes
+			flood(1000, [2]int{4, 2})
+			served := flood(1000, [2]int{4, 2})
+			atMost(n, "the receipts of the client that sends more", served[0], served[1]*5/4)
+			atMost(n, "the receipts that half a second could have had", 1900*9/10, served[0]+served[1])
+			unsettled := 0
+			for _, e := range n.log {
+				if e.settlement == nil {
+					unsettled++
+				}
+			}
+			atMost(n, "unsettled entries", unsettled, 150)
+		})
+	}
+}
+
+func TestManyClientsWithOneCallEachQueueOutsideTheLog(t *testing.T) {
+	n := startSteady(t, counting())
+	n.perGas = 10 * time.Nanosecond
+	before := len(n.log)
+	var all []*submission
+	for client := range 2000 {
+		all = append(all, n.gateways[client%2].takeFrom(fmt.Sprint(client), n.newAccount().call(0, nearPool, nil)))
+	}
+	for unanswered(all) > 0 && n.now < 5*time.Second {
+		n.pass(10 * ms)
+		atMost(n, "unfinished entries", len(n.log)-before-(len(all)-unanswered(all)), 300)
+	}
+	longestOf(all)
 }

@@ -1,0 +1,72 @@
+package txpool
+
+import (
+	"time"
+
+	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/platform/window"
+)
+
+// A steady call needs no prediction in the lane, and forerunners give its finisher the outputs of other nodes' entries. So the pool submits it itself,
+// whatever writes are under way, and with no regard for their values. Package steady says which calls those are.
+
+// chainQueue counts the steady calls on one set of hot contracts, from when they are prepared until they have their outcomes.
+//
+// Their entries run one after another, in the order of the log, whoever sent them. So the wait there must stay short, and the excess wait here, where
+// clients take turns. All of a pool's clients share one window: many that each have one call in flight may be too much together.
+// No pool knows of the others. They all measure the same wait, and so their Gain gives them equal shares.
+var chainQueue = &window.Resource{Target: 5 * time.Millisecond, First: 32, Least: 4, Gain: 5}
+
+// longestTurn bounds the time for which a job holds a credit of a chainQueue, so that one which waits for something else holds up no other client.
+const longestTurn = fetch.CheckAfter
+
+// A heldTurn is a job's credit of a chainQueue, unless the job has returned that.
+type heldTurn struct {
+	j     *job
+	since time.Duration
+}
+
+func (j *job) holdsTurn() bool { return j.credit != nil && j.credit.key.resource == chainQueue }
+
+// judgeShape decides whether a job that has a run skips the lane.
+func (p *Pool) judgeShape(j *job, f *findings) {
+	n, now := &j.nature, p.clock.Now()
+	isPlain := j.exposure == unsent && n.setbacks == 0 && !n.exact && !n.insists && j.search.assumptions == nil && !j.isSlow()
+	if n.shape = j.prepared.Shape; !isPlain {
+		n.shape = 0
+	}
+	n.skipsLane = n.shape != 0 && !n.isSample && !n.reserved && p.permits.Has(n.shape, now) && !j.sender.isChained(j) && p.finisher.HasForerunners()
+	n.isPaced = n.skipsLane && f.hot != 0
+}
+
+// becomesSample reports true, and has a job go to the lane after all, if a sample is due and it is the job's turn.
+func (p *Pool) becomesSample(j *job, f *findings) bool {
+	n, isReady := &j.nature, len(f.fetches) == 0 && f.astrayAt < 0
+	if !n.isPaced || !isReady || !p.takeCredit(j) || !p.permits.TakeSample(n.shape, p.clock.Now()) {
+		return false
+	}
+	n.isSample, n.skipsLane, n.isPaced = true, false, false
+	return true
+}
+
+// noteTrip sizes the window of a job that is ordered, by the time since then. A second run takes about two round trips, however few calls are in flight.
+func (p *Pool) noteTrip(j *job) {
+	if j.holdsTurn() {
+		j.credit.Adjust(1, max(p.age(j)-j.timeline.Placed-2*p.log.RoundTrip, 0), p.clock.Now()-j.creditedAt)
+	}
+}
+
+// expireTurns is called at each tick.
+func (p *Pool) expireTurns() {
+	for now := p.clock.Now(); p.turns.Len() > 0; p.turns.Pop() {
+		t := p.turns.Peek()
+		if j := t.j; !j.holdsTurn() || j.creditedAt != t.since {
+			continue
+		} else if now-t.since < longestTurn {
+			return
+		} else if j.state == ordered {
+			p.noteTrip(j)
+		}
+		p.returnCredit(t.j)
+	}
+}

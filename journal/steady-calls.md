@@ -1,0 +1,67 @@
+# Steady calls skip the lane
+
+## The problem
+Over half of `peak` went through the lane, and [its phase had the longest tail](where-the-time-goes.md). Most of that was payments and plain swaps on [the short path](short-path.md), which came only to be finished in one place.
+Forerunners tell any finisher its inputs, so that reason is gone. Three things that the lane did for those calls had to be done elsewhere: learning which are steady, holding an overload back, and stopping them for a call that must be exact.
+
+## Which calls
+Only a lane can compare two runs on different values, and only it sees whether a call's writes move others' keys. Once calls skip it, it sees nothing.
+
+| Option | Result |
+|---|---|
+| Lanes publish steady shapes in the updates | Not built. It needs news through the sequencers, and still samples, or the lane forgets that the stablecoin is loose |
+| Gateways learn from their own voids | Not built. A call that moves others' keys is never void itself |
+| **The outcome of an offer carries a permit, and one call in 64 is still offered** | Chosen. No node but the two is involved, and it holds for any number of lanes. The sample tells how many calls and voids it stands for, so the lane's accounts go on as before |
+
+- A permit lasts 10 s, and a shape has one sample open at a time. With a short life, a slow lane would be sent all the calls again.
+- The gateway now computes the shape, which names its contracts. It went by the length of their code, so another contract could spoil a popular one's (half of bug 371, whose test lost its mark). Each contract now needs its own 128 predictions.
+- A call that fails has no shape. Three in ten such swaps would succeed at their position, and be void.
+- Calls skip the lane only while two forerunners keep up. Otherwise each link of a chain would wait for another gateway's settlement. A gateway that offers everything has no case by which to see them return, so it asks them about the lane's entries.
+  To let a call in every 100 ms go directly as a probe would not do: on thirty pools those would stop the chain (reasoned).
+
+## Overload
+Entries on one key run in the log's order, so a backlog there is unfair. Each pool has one window for each set of hot contracts, sized by the time from position to outcome, and its clients take turns at it.
+A window for each client would hold nothing back when thousands have one call each.
+
+All pools measure the same wait, and a window that only scales keeps whatever share it began with. So each also gains a few calls in every trip, as in FAST TCP.
+These are from the scripted network, with two gateways and a pool that can run 3,800 calls a second. One client had a head start at one gateway, and the other then came at the second.
+
+| Target; gain; first window | The clients' receipts in 0.5 s | Unsettled entries | Another client's longest wait, in a flood |
+|---|---|---|---|
+| 10 ms; 2; 64 | 1,287 and 635 | 62 | 55 ms |
+| **5 ms; 5; 32** | 1,018 and 905 | 52 | under 38 ms |
+
+A window goes by the wait beyond the target, so with a small gain a millisecond of difference between two gateways decides much. The gain's price is a wait of twice its work for each overloaded pool: 9 ms for thirty pools and swaps of 29 µs (reasoned).
+
+**What is lost:** the lane served a flow by age across gateways. Now a gateway that has most of a flood has the longer queue: calls were overtaken by 0.6 s in a backlog of one second. A client that uses more gateways than another gets more.
+To weigh the gain by the backlog would mend the first and worsen the second.
+
+## Without forerunners
+The calls are then predicted, and their contracts are loose, so all the lane's workers could predict one key's writers at once. They put 540 entries in the log, and a client got two thirds of another's share.
+We first paced those at the gateways too, with a second window. That did nothing for what the lane had queued already, and lost the order across gateways. Now one loose key's steady writers go to one worker, whose pace is about the finisher's.
+
+## Calls that need keys to stand still
+A hold stopped the short path, but can't stop a gateway. A call with very many logs must be exact, and would have been refused. So the lane *recalls* the writers of a job's loose keys, for a third of a second, before a hold for an exact job or a retry.
+A reservation would do that too, but it stops those writers in every other lane, and any client could then stop a pool.
+
+## Wrong guesses
+- Shapes were hashed with the cache's seed, which the scripted gateways don't share. They need no secret.
+- Two scripted runs had a lane object to a healthy node. We suspected the forerunner's reuse of memory. But a second run that is asked for early, on predicted inputs, was taken to be of the same inputs if 16 bits of a hash agreed. Loose inputs are nearly always wrong, so that came once in 65,536. All 64 bits are now compared.
+
+## Measured
+`peak` at 1,500 tx/s on a new network: two groups, two gateways, one lane and `--rtt 2ms`, with 20,000 senders and 200 contracts. All of it shared four cores of a busy machine, so the waits say nothing. Each row is one run, and every receipt was right.
+
+| | Through a lane | Void | Void for skipping it |
+|---|---|---|---|
+| With the short path, 10 s | 50% | 0.20% | |
+| Steady calls skip the lane, 10 s | 26% | 0.17% | none of 2,974 |
+| The same for 25 s, with three forerunner nodes | 25.4% | 0.23% | none of 14,707 |
+| The same at 2,500 tx/s, which filled the cores | 54% | 0.48% | none of 5,741 |
+
+**The goal of under a quarter is just missed,** or just met without the 0.8% that stayed in their gateways' own lanes. The protocols whose keys really move are 21% of the load, and 1.2% reverted.
+In the last row, half of the offers were of steady calls: probably the forerunners were late, and senders had several nonces waiting. We did not separate those.
+
+## Not done
+- Nothing ran above 2,500 tx/s, on separate machines, or with an overloaded pool on real processes. The window's constants rest on the scripted network.
+- `busy-sender` and other chains of steady calls are now predicted, where they took the short path. That was not timed. A gateway could submit such a chain itself.
+- The rest of bug 371 stays: a client whose calls follow a busy contract's values can keep that contract's writers in the lane.
