@@ -8,16 +8,12 @@ import (
 	"weft.dev/weft/internal/platform/window"
 )
 
-// A gate is one client's window at one resource, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
+// A gate is one flow's window, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
 // While any job waits, there is work in flight, whose end will let that job go.
 type gate struct {
 	window.Window
 	key     windowKey
 	waiting fair.Queue[*job]
-
-	// A group's work ends in jumps. usedThen was in flight before the last.
-	landedAt time.Duration
-	usedThen int
 }
 
 // laneQueue counts jobs, from when they are prepared until the lane takes them out of its queue. Each of them holds a credit.
@@ -42,11 +38,11 @@ func (p *Pool) windowOf(key windowKey) *gate {
 	return w
 }
 
-// release takes work out of flight, and lets jobs go in its place. grant must put a job's work in flight.
-func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
+// release takes work out of flight, and lets jobs go in its place.
+func (p *Pool) release(w *gate, work int) {
 	for w.Release(work); w.waiting.Len() > 0 && w.HasRoom(); {
 		next := dequeue(&w.waiting)
-		grant(next, w)
+		p.grantCredit(next, w)
 		p.wake(next)
 	}
 	if w.Used() == 0 {
@@ -115,6 +111,6 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 func (p *Pool) returnCredit(j *job) {
 	if w := j.credit; w != nil {
 		j.credit = nil
-		p.release(w, j.credits, p.grantCredit)
+		p.release(w, j.credits)
 	}
 }

@@ -1,0 +1,82 @@
+# The hosts' brake
+
+## The problem
+On 400 groups [the brake ended the rate](where-the-time-goes.md): one slow machine or group turned every gateway to stop-and-go, with the machines half idle.
+Each client had [a window](one-kind-of-admission.md) at each group, of run time, which went by whichever replica was asked. [A steadier window](hosts-cpu.md#a-runner-on-a-sick-machine) had been tried, and had not helped.
+
+## Three causes
+1. **A window stops.** When the hosts slow down, it stays shut until nearly all that is in flight has been run. Then it is forgotten, and a new one lets the backlog through.
+2. **One replica spoke for the group.**
+3. **Hosts hid their lag.** This mattered most on real processes, and the scripted network could not show it.
+   - A host reported the first entry that *waited for a core*. A chain has only one ready link at a time, so a host that was far behind on a hot pool said that it had begun everything (by reading).
+   - A replica that takes its runner's results repeated the runner's word, however far it trailed. In a trace, one said that it had begun everything, and in its next answer that it was 5,588 entries behind.
+
+## What was built
+`gateway/brake` replaces the windows at groups. Each shard of a gateway has a `Brake` for each group and kind of entry, and one fair queue behind it.
+
+- **The rate is the speed at which the group has lately run this shard's own entries,** times a correction for the lag. Those speeds add up to the group's, so gateways need not talk. It counts gas, which is the same in each run of a transaction, and run time is not.
+- A term that grows with the root of the speed makes the shards' shares equal. A constant one would have to suit both a group that runs 80 entries a second and one that runs 80,000.
+- The gateway asks each replica of a busy or lagging group, and takes the middle answer. A quiet group still gets one question, at most every 1.2 s or 2 million gas.
+- A host now stops at its oldest *running* light entry, and a replica that trails its runner says so.
+
+The shared window stays for the lane. We did not try it again here: it has no rate, which is the first cause.
+
+## The scripted network
+Four gateways send to hosts that run 1,000 entries a second, so 250 in a quarter of a second. The tests are in `txpool/lag_test.go`.
+
+| Entries in a quarter of a second, unless it says otherwise | Windows | The rate |
+|---|---|---|
+| 1,500 a second are offered: seconds 4 to 8 | 227 to 278 | 242 to 261 |
+| The same: the worst lag at first; and later | 0.43; 0.28 s | 0.63; 0.31 s |
+| 800 a second, and the hosts slow down to 62 in a quarter: the fewest | 0, for 0.75 s | 31 |
+| The same: the worst lag | 1.17 s | 1.59 s |
+| Clients offer 1,200, 600 and 100: the fewest at the start | 11 | 108 |
+| The same: what the first two get in 3 s; the third's longest wait | 1,405 and 1,298; 45 ms | 1,345 and 1,359; 27 ms |
+| 800 a second, and the preferred replica runs 500: the longest wait | 6.3 s | 7 ms |
+| The same with two slow replicas, which run 125 | 104 to 169 | 122 to 126 |
+
+**The price is a higher first peak of lag,** since the brake comes on later, and does not stop. With honest reports the windows were fairly steady too.
+
+## Real processes
+`hot-pool` at 2,500 tx/s for 30 s, on 3 groups and 2 gateways, with `--split token --event slow --for 20s`: all three hosts of the token's group are frozen for 90 ms of every 100.
+All shared four cores with other tests, so the hosts' speed differs from run to run. Every receipt was right. Each row is one run, and the counts are of seconds 7 to 24.
+
+| | Receipts a second that touch the group: mean ± deviation; fewest | Their p99, s | Others' worst second: p99, s |
+|---|---|---|---|
+| Windows | 1,403 ± 1,014; 0 | 9.2 | 0.71 |
+| Windows | 1,593 ± 1,288; 0 | 7.9 | 0.48 |
+| Windows | 1,277 ± 1,079; 0 | 10.0 | 0.66 |
+| The rate, with the hosts' old reports | 1,400 ± 1,021; 0 | 8.8 | 0.63 |
+| With honest reports, and first transactions in a flow | 1,131 ± 643; 17 | 10.8 | 2.16 |
+| The same, but a replica that has all that it was offered repeats its runner | 1,381 ± 649; 106 | 7.5 | 2.01 |
+| The same | 1,972 ± 821; 218 | 3.3 | 0.19 |
+| **As built:** first transactions are mostly not held | 1,669 ± 870; 147 | 4.3 | 0.94 |
+
+**So it is steadier, but not steady.** No second is empty, yet some have a tenth of the mean. In a trace of such a dip the hosts themselves stood still:
+each gave up the role of runner for being slow, and a replica that fell seconds behind stopped following the log to copy a peer. Under an overload of all three, both only add work.
+A fetch that takes 250 ms also still makes the group suspected, which parks its load for a moment. Those are the next things to mend.
+
+| Other faults, one run each | Windows | The rate |
+|---|---|---|
+| All three are frozen for 18 ms of every 20, which they almost keep up with | 1,832 ± 327; 992 | 1,878 ± 288; 1,256 |
+| One is frozen for 90 ms of every 100: p99 of the worst second | 309 ms | 375 ms |
+
+So one frozen replica caused no stop-and-go before either, and it still costs the slowest percent something, which we did not trace. Only the scripted network shows a gain from the middle replica.
+Both runs of the rate may have been made before the last changes to it.
+
+## What failed
+- **The rate alone,** with the hosts' old reports, changed nothing on real processes: 0 to 3,935 receipts a second, against 0 to 3,697. The brake hardly came on. Gateways learned of the lag only when witnesses stopped, parked everything, and then let it all go.
+  So part of what looks like the brake's stop-and-go is parking's.
+- **A target of 100 ms.** Honest replicas that keep up trail by 20 to 100 ms on a full machine. After the fault the brake stayed on, and the backlog drained at about 2,200 a second. With 200 ms it drained at 3,500 to 4,100.
+- **Never less than half of the group's speed.** After two stalls under a flood, a lag of a minute would take two to work off. The least rate now falls once the lag passes 2 s.
+- **Forgetting whom to hold as soon as the lag was short.** With progress in jumps of 4 s, the flood then passed for a newcomer behind an outage.
+- **Holding all that the group has to run.** First transactions whose only tie to it was their sender's account waited behind its load, and the others' worst second had a p99 of 8.3 s. A flow of their own gave 2.0 and 2.2 s, since the rate itself is small at times.
+  They are now held only while they are most of the group's backlog.
+
+## What is left
+- A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
+- A held transaction is run twice at its gateway.
+- Shares are equal within a shard. A client that uses more gateways gets more.
+- A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.
+- A replica that waits between two pages of results that are cut short by their size still repeats its runner's word.
+- **It has not run on separate machines, nor with more than two gateways on real processes.**
