@@ -114,6 +114,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [An explorer](explorer.md): an index of addresses from the claims.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
+- [A machine that keeps freezing](a-machine-that-freezes.md) loses the lead, or the lane.
 - [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
@@ -129,6 +130,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The rebuilt main path on separate machines](first-run-of-the-new-path.md)
 - [Separate machines, with the lane's short path](runs-with-the-short-path.md): two collapses, and what limits `peak`.
 - [The last runs on separate machines](final-runs.md): the rates that hold, faults, a large state, and what stolen time is.
+- [The results of the faster design](results-of-the-faster-design.md), before its merge.
 - [Where the time goes](where-the-time-goes.md) at full size, beside the limits.
 - [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)
