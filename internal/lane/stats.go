@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
@@ -22,14 +23,16 @@ func (l *Lane) status() (status serial.Status) {
 
 // families counts those that this node has, unless it is named.
 func (l *Lane) families() (n int) {
-	l.finishing.Await(func() {
-		log := l.finisher.Log()
-		for _, share := range log.Division.Shares {
-			if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
-				n++
-			}
+	l.finishing.Await(func() { n = l.familiesIn(l.finisher.Log()) })
+	return n
+}
+
+func (l *Lane) familiesIn(log *predict.Log) (n int) {
+	for _, share := range log.Division.Shares {
+		if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
+			n++
 		}
-	})
+	}
 	return n
 }
 
@@ -105,8 +108,8 @@ func (l *Lane) export() {
 	counter("runs_ahead_used", "Those of them that did not have to be repeated.", func(c counts) uint64 { return c.Stood })
 	counter("replays", "Ordered entries whose outputs were foreseen by replaying a recording.", func(c counts) uint64 { return c.finisher.Replays })
 	counter("replays_wrong", "Entries whose outputs were not as foreseen. That is a bug: it changes no receipt, but ends replays until a restart.", func(c counts) uint64 { return c.finisher.Misforeseen })
-	counter("short", "Attempts that took the short path, with their gateways' claims and no prediction.", func(c counts) uint64 { return c.Short })
-	counter("short_voids", "Those of them that turned out void.", func(c counts) uint64 { return c.ShortVoids })
+	counter("steady", "Finished offers whose gateways were told that such calls may skip the lane.", func(c counts) uint64 { return c.Steady })
+	counter("recalls", "Times that it called the steady writers of some keys back, for a transaction that needs those to stand still.", func(c counts) uint64 { return c.Recalls })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
 	counter("walks", "Walks over spoiled attempts, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
