@@ -56,10 +56,14 @@ A reservation would do that too, but it stops those writers in every other lane,
 | With the short path, 10 s | 50% | 0.20% | |
 | Steady calls skip the lane, 10 s | 26% | 0.17% | none of 2,974 |
 | The same for 25 s, with three forerunner nodes | 25.4% | 0.23% | none of 14,707 |
+| The same again, with the new brake, and a p50 of 71 ms in place of 42 | 29.2% | 0.19% | none of 6,799 |
 | The same at 2,500 tx/s, which filled the cores | 54% | 0.48% | none of 5,741 |
 
-**The goal of under a quarter is just missed,** or just met without the 0.8% that stayed in their gateways' own lanes. The protocols whose keys really move are 21% of the load, and 1.2% reverted.
+**The goal of under a quarter is missed.** These shares include 0.8 to 2.3% that stayed in their gateways' own lanes. The protocols whose keys really move are 21% of the load, and 1.2% reverted.
 In the last row, half of the offers were of steady calls: probably the forerunners were late, and senders had several nonces waiting. We did not separate those.
+
+`TestWrongPredictionsAreHarmless` failed once, while a simulation and other tests shared its four cores. The judge found the machine too busy for 347 s. Sends went unanswered for minutes, and two subscriptions lacked their last heads (S4, L5, L6, E5 and so O1). No receipt was wrong.
+It passed in 45 s once it had those cores more to itself. We did not trace the failure, nor starve the earlier build in the same way.
 
 ## Not done
 - Nothing ran above 2,500 tx/s, on separate machines, or with an overloaded pool on real processes. The window's constants rest on the scripted network.
