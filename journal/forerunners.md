@@ -10,7 +10,7 @@ The core is [package ahead](../internal/forerunner/ahead/ahead.go).
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| How finishers get runs | They ask for a batch of positions. The answer comes when all are ready, 2 ms after the first is, or after 50 ms | A stream for each finisher saves asking again for a slow entry, but needs sessions that survive lost replies. Answering only when all are ready lets one heavy entry hold up a batch |
+| How finishers get runs | They ask for a batch of positions. The answer comes when all are ready, 2 ms after the first is, or after 50 ms | A stream for each finisher saves asking again for a slow entry, but needs series that survive lost replies. Answering only when all are ready lets one heavy entry hold up a batch |
 | What a start, a backlog and a wrong run lead to | One remedy: drop everything, and go on from the next batch | Fetching writers from a relay, or running again only what rests on the wrong run, would each be a mechanism of its own. Other forerunners serve meanwhile |
 | An entry whose writer it lacks | It says so at once, and takes that entry's outputs from its settlement | |
 | An entry that is settled before its turn | It is not run | Running it tells nobody anything, and a slow forerunner would never catch up |
@@ -27,10 +27,10 @@ scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 600
 go run ./lab/forestage -last 490000 -prefix "taskset -c 0-7" play peak.log
 ```
 
-The figures are from a quiet EPYC machine with 32 virtual cores, in three sessions with a new log each. Each cell has the least and the most of three runs, in thousands of tx/s.
-**The machine drifts by about 10% within a session,** so only the order within a round says much. In every run that ended, all 400,000 or 490,000 runs equalled their settlements.
+The figures are from a quiet EPYC machine with 32 virtual cores, in three series with a new log each. Each cell has the least and the most of three runs, in thousands of tx/s.
+**The machine drifts by about 10% within a series,** so only the order within a round says much. In every run that ended, all 400,000 or 490,000 runs equalled their settlements.
 
-| Session | Build | Eight cores | Sixteen |
+| Series | Build | Eight cores | Sixteen |
 |---|---|---|---|
 | 1 | The first | 118 to 146 | 125 to 138 |
 | | And a chain's runs are packed on another core | 136 to 145 | 137 to 143 |
@@ -46,7 +46,7 @@ The figures are from a quiet EPYC machine with 32 virtual cores, in three sessio
 | | The same, with fresh memory for each entry | 135 to 137 | |
 | | The same, with one core decoding | 116 to 129 | |
 
-Paced at 100,000 tx/s in session 2, an entry took 43 to 45 µs of CPU, and its run was back 3.0 to 3.2 ms after its batch, and 8.2 to 9.3 ms at p99. That includes 2 ms of the stand-in's own steps at most.
+Paced at 100,000 tx/s in series 2, an entry took 43 to 45 µs of CPU, and its run was back 3.0 to 3.2 ms after its batch, and 8.2 to 9.3 ms at p99. That includes 2 ms of the stand-in's own steps at most.
 
 ## Three wrong guesses
 
@@ -54,7 +54,7 @@ Sixteen cores gave no more than eight, so something serial was the limit.
 
 1. **The loop and the decoder.** The loop was 68 to 85% busy, and the rate followed its time for each entry. But a loop that is woken more often only looks busier: at 100,000 tx/s it takes 1 µs. Relieving both changed nothing.
 2. **The bundles' chain.** We ran a log on one core, and added up the longest path. It was not the pool's. ERC-4337 bundles with one paymaster took 170 µs each, or 4.2 µs for each transaction of the load, against 3.5 for the pool's swaps at 16.6 µs each.
-   Three quarters of a bundle are signatures. So a waiting entry is now *rehearsed* on another core, which keeps only the results of its checks. That changed nothing either, in session 3.
+   Three quarters of a bundle are signatures. So a waiting entry is now *rehearsed* on another core, which keeps only the results of its checks. That changed nothing either, in series 3.
 3. **Fresh memory.** Using decoded entries again took allocation from 8.8 to 6.1 KB an entry, and gained nothing.
 
 The one gain that repeated was packing off the chain's core, which is about 4 µs for a swap, and gave 10%. So the pool's link took about 40 µs, and not 17. We should have timed it first.
@@ -64,7 +64,7 @@ Those four cores were shared with other work, and the rate there did not rise: 6
 
 ## Where it stands
 
-**The goal of 160,000 tx/s on eight cores is not shown.** The best run was 148,000. Paced at 160,000 in session 3, it fell 16,000 entries behind within a second, and so met their settlements. The two changes to the lock came later, and no quiet machine has measured them.
+**The goal of 160,000 tx/s on eight cores is not shown.** The best run was 148,000. Paced at 160,000 in series 3, it fell 16,000 entries behind within a second, and so met their settlements. The two changes to the lock came later, and no quiet machine has measured them.
 At 45 µs an entry, eight cores end at 178,000 even without a chain. About 58% of that is the EVM, of which signatures are 12 points; decoding is 7%, packing 6%, sockets 6% and the loop 5%.
 
 Next, measure the lock's changes. Then try again without rehearsals, without using entries again, and with one core decoding, and delete each that still gains nothing.
