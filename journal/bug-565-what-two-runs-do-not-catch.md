@@ -5,6 +5,7 @@
 | Case | Why it stays | What finds it |
 |---|---|---|
 | A release that is wrong everywhere | All runs agree | `weft verify`, on plain go-ethereum |
+| A sender that a gateway recovers wrongly from a signature | Every run takes the sender from the entry. A second run could recover it, which is not built | `weft verify` |
 | A value that goes bad in memory after its match, on its way to the disk or to a caller | Each read would have to come from two replicas, and a group must go on with one | The replicas' tallies, if it was stored |
 | A host's copy of an entry that goes bad before its run | An agreed settlement shows any change of the outcome, and so do forerunners, which read the log themselves. But no outcome depends on the payer or the record, which a host that runs an entry only copies. And a node that makes a second run on request is given the host's copy | For the outcome, the replicas' tallies. Replicas take no record or payer from their runner without a relay's match |
 | Calls and traces | They run once, at a gateway | Nothing |

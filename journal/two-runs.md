@@ -36,7 +36,7 @@ at 12,000 tx/s the first four rows had a p50 of 313, 1,159, 142 and 23 ms, and t
 | A call of code that was just created | The finisher takes the code from its writer, as it did for borrowed entries | It was left to hosts. But then the inputs of both runs would be one host's word |
 | A resend | A host's answer counts if it matches the settlement. That is one more read, of a relay | To run it again would let anybody spend a gateway's cores with old heavy transactions |
 | What if no other machine answers? | If most sequencers are on the finisher's machine, two processes do. Otherwise it waits | Always to wait breaks P5 where the only other machine has one group. In any other layout, a live log has a live sequencer elsewhere |
-| A lane that has taken a gateway's results of precompiles | That gateway can't match the run, and second runs use no cache of precompiles | To check each signature in the lane again costs 50 µs at the narrowest point |
+| A lane that has taken a gateway's results of precompiles | No node on that gateway's machine can match the run, and second runs use no cache of precompiles | To check each signature in the lane again costs 50 µs at the narrowest point |
 | Who is blamed? | Whoever has lost on the same inputs, once the finisher's inputs are agreed | To blame at once is wrong: no checksum covers whether the sender's previous attempt was void, so a finisher's own earlier mistake could outvote a sound node |
 
 ## What failed first
@@ -56,6 +56,18 @@ at 12,000 tx/s the first four rows had a p50 of 313, 1,159, 142 and 23 ms, and t
 - **A settlement named two nodes of one machine,** when a third run had brought the outcome. The simulation's new check found that.
 - The changed seeds found [bug 564](bug-564-an-aim-that-doubled.md).
 
+## What a second reading found
+Each was found by reading, and then shown by a test that failed, in `agreement/reruns_test.go` or `entry/runsum_test.go`.
+
+| Fault | Now | What else was considered |
+|---|---|---|
+| With two machines that differed, every node was asked in vain, which passed for silence. Then two processes of either machine could decide. A busy machine passed for silent too | Only the finisher's machine may use two processes, never against another machine's run, and not while another says that it is busy. Two machines that differ wait | To let the finisher's machine win keeps the entry moving, but gives a wrong answer whenever that machine is the wrong one |
+| A lane's run on a gateway's results of precompiles could be matched by another node of that gateway's machine | Machines are compared | That alone stops a lane whose only other machine is the gateway's. So the lane then asks itself for a run without help |
+| The lane was blamed for that gateway's mistake | The lane repeats the run without help. If that is right, the gateway is blamed | A fault of the lane that does not come again is thus laid on the gateway. To compare the precompiles' results themselves would tell the two apart |
+| A case waited for a paused node once all others had refused it | An overdue rerun does not keep the next round from starting | |
+| Three heavy entries filled a node's window for light ones | Each weight has its own line and window | With two windows and one line, each step would walk through all cases of the weight that is full |
+| The checksum hashed the outcome anew, so a wrong `Digest` reached the settlement | It covers both | To hash only the `Digest` is cheaper, but misses an outcome that was spoilt afterwards |
+
 ## What it replaced
 Sequencers compared each later settlement of an entry with the first, because a borrower's could hide the one that a client's receipt rested on. Both are agreed now, so that went, with its look-up for each settlement.
 Finishers no longer settle on a host's word, or leave calls of new code to hosts.
@@ -71,4 +83,6 @@ Finishers no longer settle on a host's word, or leave calls of new code to hosts
 ## What stays open
 - A release that is wrong everywhere, and bytes that go bad in memory after the check. Without forerunners that includes the finisher's copy of an agreed input, since the second runner is given it. Hosts find that afterwards, as before.
 - The outcome of an entry that relays have pruned rests on what hosts have stored, as witnesses and reads do.
+- A settlement's checksums of the receipt and the writes are computed once, from the agreed outcome. The sender is recovered once, by the gateway, and every run takes it from the entry.
+- Nothing tells the operator that two machines differ and wait for a third. The simulation has no network of two machines.
 - The second run of a heavy entry is charged to no client. It has a quarter of a node's cores at most.

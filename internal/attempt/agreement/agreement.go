@@ -77,10 +77,11 @@ type Case struct {
 	anticipated uint64  // a checksum with the work that was sent before it began, or 0
 	asked       []*link // for a rerun, since it last ran out of nodes
 	isRerunning bool    // it is in line for a rerun, or waits for one that is not overdue
-	reruns      uint8   // that are unanswered
 	tries       uint8   // each doubles its patience
-	// mayShare lets two processes of one machine agree, since no other machine answers. See Roster.StandsAlone.
-	mayShare bool
+	// wasPutOff means that one of those asked is on another machine, and is alive, but too busy.
+	wasPutOff bool
+	// shared is the caller's machine, if no other answers. Two of its processes may then agree. See Roster.StandsAlone.
+	shared string
 }
 
 // A Run is one node's computation of an entry.
@@ -116,10 +117,12 @@ type Panel struct {
 
 	roster               *Roster
 	runners, forerunners []*link // in the order of preference
+	own                  link    // to the caller's node, which repeats a helped run without help
 	objectedAt           map[string]time.Duration
+	isRepeating          bool // a helped run that has lost
 
-	awaited step.FIFO[awaited] // the light cases that have begun, and wait for forerunners
-	line    step.FIFO[*Case]   // for a rerun
+	awaited step.FIFO[awaited]        // the light cases that have begun, and wait for forerunners
+	lines   [weights]step.FIFO[*Case] // for a rerun
 	sentAt  time.Duration
 }
 
@@ -185,6 +188,9 @@ func (c *Case) add(r Run) {
 	if c.runs == nil {
 		c.runs = c.room[:0]
 	}
+	if i := slices.IndexFunc(c.runs, func(old Run) bool { return old.By.ID == r.By.ID && old.Sum == r.Sum }); i >= 0 && r.Outcome == nil {
+		r.Outcome = c.runs[i].Outcome
+	}
 	c.drop(r.By)
 	c.runs = append(c.runs, r)
 }
@@ -223,7 +229,7 @@ func (p *Panel) advance(c *Case) {
 func (p *Panel) lineUp(c *Case) {
 	if !c.isRerunning {
 		c.isRerunning = true
-		p.line.Push(c)
+		p.lines[weightOf(c.Gas)].Push(c)
 	}
 }
 
@@ -242,13 +248,25 @@ func (c *Case) findPair(test func(a, b *Run) bool) (_, _ *Run) {
 	for i := range c.runs {
 		for k := range i {
 			a, b := &c.runs[k], &c.runs[i]
-			areApart := a.By.Machine != b.By.Machine || c.mayShare
-			if areApart && !a.wasHelpedBy(b.By) && !b.wasHelpedBy(a.By) && test(a, b) {
+			areApart := a.isApartFrom(b.By) && b.isApartFrom(a.By)
+			if (areApart || c.mayShare() && !a.wasHelpedBy(b.By) && !b.wasHelpedBy(a.By)) && test(a, b) {
 				return a, b
 			}
 		}
 	}
 	return nil, nil
+}
+
+// isApartFrom reports whether a node's machine has had no part in a run.
+func (r *Run) isApartFrom(n *Node) bool {
+	return r.By.Machine != n.Machine && (r.helper == nil || r.helper.Machine != n.Machine)
+}
+
+// mayShare reports whether two processes of the caller's machine do. They never outvote another machine: of two that differ, either may be wrong.
+func (c *Case) mayShare() bool { return c.shared != "" && !c.hasRunOutside(c.shared) }
+
+func (c *Case) hasRunOutside(machine string) bool {
+	return slices.ContainsFunc(c.runs, func(r Run) bool { return r.By.Machine != machine })
 }
 
 func (r *Run) wasHelpedBy(n *Node) bool { return r.helper != nil && r.helper.ID == n.ID }
@@ -308,19 +326,45 @@ func (p *Panel) judge(c *Case, r *Run) {
 	if r.Sum == c.Agreed.Sum || !isWrongRun && r.By.ID != p.roster.Self.ID {
 		return
 	}
-	p.Counts.Differences++
-	now := p.clock.Now()
-	if at, has := p.objectedAt[r.By.Name]; has && now-at < objectEvery {
+	if p.Counts.Differences++; isWrongRun && r.helper != nil {
+		p.repeat(c, r.helper)
+	} else {
+		p.object(c, r.By, isWrongRun)
+	}
+}
+
+// repeat finds whose fault a helped run is: the helper's, if the caller's node gets it right without help. It takes one case at a time.
+func (p *Panel) repeat(c *Case, helper *Node) {
+	if p.isRepeating {
 		return
 	}
-	p.objectedAt[r.By.Name] = now
+	p.isRepeating = true
+	b := new(batch)
+	p.addTo(b, c)
+	p.world.Rerun(p.own.Name, &b.request, func(reply *protocol.RerunReply, err error) {
+		switch p.isRepeating = false; {
+		case err != nil || len(reply.Runs) != 1 || reply.Runs[0].State != protocol.RunDone: // the next such run is repeated too
+		case reply.Runs[0].Sum == c.Agreed.Sum:
+			p.object(c, helper, true)
+		default:
+			p.object(c, p.own.Node, true)
+		}
+	})
+}
+
+func (p *Panel) object(c *Case, suspect *Node, isWrongRun bool) {
+	now := p.clock.Now()
+	if at, has := p.objectedAt[suspect.Name]; has && now-at < objectEvery {
+		return
+	}
+	p.objectedAt[suspect.Name] = now
 	for _, l := range slices.Concat(p.runners, p.forerunners) {
-		if l.ID == r.By.ID {
+		if l.ID == suspect.ID {
 			l.shun(now)
 		}
 	}
 	p.world.Object(&protocol.Objection{
-		Host: p.roster.Self.Name, Suspect: r.By.Name, Position: c.Position, WrongRun: isWrongRun, Agreed: [2]string{c.Agreed.By.Name, c.Second.Name},
+		Host: p.roster.Self.Name, Suspect: suspect.Name, Position: c.Position, WrongRun: isWrongRun, Agreed: [2]string{c.Agreed.By.Name, c.Second.Name},
 	})
 }
 
@@ -331,7 +375,7 @@ const gatherFor = 300 * time.Microsecond
 func (p *Panel) Flush() time.Duration {
 	p.followRoster()
 	due, now := p.expire(), p.clock.Now()
-	if p.line.Len() == 0 && !slices.ContainsFunc(p.forerunners, (*link).hasWanted) {
+	if !p.hasLine() && !slices.ContainsFunc(p.forerunners, (*link).hasWanted) {
 		return due
 	}
 	if next := p.sentAt + gatherFor; next > now {

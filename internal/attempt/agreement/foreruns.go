@@ -22,7 +22,7 @@ func (p *Panel) Open(c *Case) (expected int) {
 	c.expected = c.expecting[:0]
 	for _, l := range p.forerunners {
 		switch lag := l.lag(now); {
-		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && l.Machine == p.roster.Self.Machine:
+		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && p.isCallers(c, l):
 		case l.isUp() && !l.isBehind && lag <= p.caller.Patience()+protocol.RunsPatience:
 			c.expected = append(c.expected, l)
 			l.want(c, c.Detail)

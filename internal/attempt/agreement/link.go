@@ -16,16 +16,34 @@ const (
 	shunFor = 10 * time.Second
 )
 
+// A node runs light and heavy reruns on different cores, so each weight has its own line and its own window.
+type weight int
+
+const (
+	light weight = iota
+	heavy
+	weights
+)
+
+func weightOf(gas uint64) weight {
+	if gas > rerun.LightGas {
+		return heavy
+	}
+	return light
+}
+
 // A link is what a panel knows of another node, by that node's work.
 type link struct {
 	*Node
 
 	open       step.FIFO[*call] // the light ones, oldest first. Only the first is sure to be unanswered
-	openGas    uint64           // of all that are unanswered
+	openGas    [weights]uint64  // of all that are unanswered
 	usual      time.Duration    // that a light request takes
 	answeredAt time.Duration
 	// isSilent means that it has answered nothing for longer than a request may take. It is sent nothing until it does, which bounds what waits for it.
 	isSilent bool
+	// isBusy means that its last answer to a request for reruns was that it has no time.
+	isBusy bool
 	// pause is 0 unless its last call has failed. It is then sent only one empty request at a time, from probeAt on.
 	pause, probeAt time.Duration
 
@@ -55,7 +73,7 @@ func (l *link) lag(now time.Duration) time.Duration {
 // send notes a request. One that may rightly take long says nothing of the node's lag.
 func (l *link) send(now time.Duration, gas uint64) *call {
 	c := &call{sentAt: now, gas: gas}
-	if l.openGas += gas; gas <= rerun.LightGas {
+	if l.openGas[weightOf(gas)] += gas; gas <= rerun.LightGas {
 		l.open.Push(c)
 	}
 	return c
@@ -64,7 +82,7 @@ func (l *link) send(now time.Duration, gas uint64) *call {
 // hear notes the end of a request.
 func (l *link) hear(c *call, now time.Duration, hasFailed bool) {
 	c.isAnswered, l.answeredAt, l.isSilent = true, now, false
-	if l.openGas -= c.gas; c.gas <= rerun.LightGas && !hasFailed {
+	if l.openGas[weightOf(c.gas)] -= c.gas; c.gas <= rerun.LightGas && !hasFailed {
 		l.usual += (min(now-c.sentAt, 2*l.usual+firstPause) - l.usual) / 16 // one stall must not pass for the usual
 	}
 	for l.open.Len() > 0 && l.open.Peek().isAnswered {

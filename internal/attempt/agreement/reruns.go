@@ -11,16 +11,17 @@ import (
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/step"
 )
 
-// Reruns can't feed on themselves. A node gets new work only while it keeps up, so a backlog waits here, in one line, and is sent once.
+// Reruns can't feed on themselves. A node gets new work only while it keeps up, so a backlog waits here, in line, and is sent once.
 // A case has one rerun at a time, and another only when that is refused or overdue. Then it goes to the end of the line. A node that
 // answers anything is given four times as long as a silent one, and each further rerun of a case twice as long as the last.
 const (
 	mostDelays    = 3
 	mostDoublings = 6
-	// A node keeps up while its unanswered requests have less than windowGas, and the oldest has taken no more than a share of its patience.
+	// A node keeps up while its unanswered requests of one weight have less than windowGas, and the oldest has taken no more than a share of its patience.
 	windowGas      = 10 * rerun.LightGas
 	keepingUpShare = 3
 	// Cases that have no node to go to are looked at again after lookEvery, or in any step before that.
@@ -49,9 +50,22 @@ func (p *Panel) sendReruns() time.Duration {
 			p.send(&batch{to: l})
 		}
 	}
+	for w := range weights {
+		p.sendLine(w)
+	}
+	if !p.hasLine() {
+		return step.Never
+	}
+	return now + lookEvery
+}
+
+func (p *Panel) hasLine() bool { return p.lines[light].Len()+p.lines[heavy].Len() > 0 }
+
+func (p *Panel) sendLine(w weight) {
 	var batches []*batch
-	for left := p.line.Len(); left > 0 && slices.ContainsFunc(p.runners, p.keepsUp); left-- {
-		c := p.line.Pop()
+	keepsUp := func(l *link) bool { return p.keepsUp(l, w) }
+	for left := p.lines[w].Len(); left > 0 && slices.ContainsFunc(p.runners, keepsUp); left-- {
+		c := p.lines[w].Pop()
 		if !c.isOpen() {
 			continue
 		}
@@ -74,59 +88,72 @@ func (p *Panel) sendReruns() time.Duration {
 	for _, b := range batches {
 		p.send(b)
 	}
-	if p.line.Len() == 0 {
-		return step.Never
-	}
-	return now + lookEvery
 }
 
-func (p *Panel) keepsUp(l *link) bool {
-	return l.isUp() && l.openGas < windowGas && l.lag(p.clock.Now()) <= p.patienceWith(l)/keepingUpShare
+func (p *Panel) keepsUp(l *link, w weight) bool {
+	return l.isUp() && l.openGas[w] < windowGas && l.lag(p.clock.Now()) <= p.patienceWith(l)/keepingUpShare
 }
 
 // patienceWith allows for a node that is farther away than the log.
 func (p *Panel) patienceWith(l *link) time.Duration { return p.caller.Patience() + 2*l.usual }
 
-// postpone takes a case that has no node to ask. If all have had their turn, it begins again after a pause.
+// postpone takes a case that has no node to ask. If all have had their turn, it begins again after a pause. It does not wait for a rerun that is overdue.
 func (p *Panel) postpone(c *Case) {
-	if c.reruns > 0 || len(c.asked) == 0 {
-		p.line.Push(c)
+	line := &p.lines[weightOf(c.Gas)]
+	if len(c.asked) == 0 {
+		line.Push(c)
 		return
 	}
-	c.asked, c.tries = nil, min(c.tries+1, mostDoublings)
-	p.clock.After(firstPause<<c.tries, func() { p.line.Push(c) })
+	c.asked, c.wasPutOff, c.tries = nil, false, min(c.tries+1, mostDoublings)
+	p.clock.After(firstPause<<c.tries, func() { line.Push(c) })
+}
+
+// isCallers reports whether a node's machine has a part in the caller's own run.
+func (p *Panel) isCallers(c *Case, l *link) bool {
+	return l.Machine == p.roster.Self.Machine || c.Helper != nil && l.Machine == c.Helper.Machine
 }
 
 // choose returns the node to ask for a case's next run, or nil. The best is on a machine that has had no part in any run so far.
 func (p *Panel) choose(c *Case) *link {
-	isNew := func(l *link) bool {
-		isCallers := l.Machine == p.roster.Self.Machine || c.Helper != nil && l.Machine == c.Helper.Machine
-		return !isCallers && !slices.ContainsFunc(c.runs, func(r Run) bool { return r.By.Machine == l.Machine })
+	home := p.roster.Self.Machine
+	hasNoRun := func(l *link) bool {
+		return l.Machine != home && !slices.ContainsFunc(c.runs, func(r Run) bool { return r.By.Machine == l.Machine })
 	}
+	isNew := func(l *link) bool { return !p.isCallers(c, l) && hasNoRun(l) }
 	canMatch := func(l *link) bool {
-		if len(c.runs) == 0 {
-			return l.Machine != p.roster.Self.Machine && l.Node != c.Helper
-		}
-		return slices.ContainsFunc(c.runs, func(r Run) bool { return r.By.Machine != l.Machine && !r.wasHelpedBy(l.Node) })
+		return slices.ContainsFunc(c.runs, func(r Run) bool { return r.isApartFrom(l.Node) })
 	}
 	if l := p.first(c, isNew); l != nil {
 		return l
 	}
-	if l := p.first(c, canMatch); l != nil || !p.roster.StandsAlone {
+	if l := p.first(c, canMatch); l != nil {
 		return l
 	}
-	isOnlyBusy := func(l *link) bool { return l.isUp() && !slices.Contains(c.asked, l) && (isNew(l) || canMatch(l)) }
-	if slices.ContainsFunc(p.runners, isOnlyBusy) {
+	isLeft := func(l *link) bool { return l.isUp() && !slices.Contains(c.asked, l) }
+	if slices.ContainsFunc(p.runners, func(l *link) bool { return isLeft(l) && (isNew(l) || canMatch(l)) }) {
 		return nil
 	}
-	c.mayShare = true
-	return p.first(c, func(*link) bool { return true })
+	// Only a helper's machine may be left. Its run is matched by one that is made here, without help.
+	if l := p.first(c, hasNoRun); l != nil {
+		return l
+	}
+	isHelped := slices.ContainsFunc(c.runs, func(r Run) bool { return r.helper != nil })
+	if isHelped && canMatch(&p.own) && p.own.openGas[weightOf(c.Gas)] < windowGas && !slices.Contains(c.asked, &p.own) {
+		return &p.own
+	}
+	mayAnswer := func(l *link) bool { return l.Machine != home && (isLeft(l) || l.isBusy && !l.isSilent) }
+	if !p.roster.StandsAlone || c.wasPutOff || c.hasRunOutside(home) || slices.ContainsFunc(p.runners, mayAnswer) {
+		c.shared = ""
+		return nil
+	}
+	c.shared = home
+	return p.first(c, func(l *link) bool { return l.Machine == home })
 }
 
 // first returns the first node that fits, keeps up, and has yet to be asked.
 func (p *Panel) first(c *Case, fits func(*link) bool) *link {
 	for _, l := range p.runners {
-		if p.keepsUp(l) && !slices.Contains(c.asked, l) && fits(l) {
+		if p.keepsUp(l, weightOf(c.Gas)) && !slices.Contains(c.asked, l) && fits(l) {
 			return l
 		}
 	}
@@ -145,7 +172,6 @@ func (p *Panel) addTo(b *batch, c *Case) {
 	wanted := protocol.WantedRerun{Entry: work.Entry, Inputs: work.AppendInputs(nil), Detail: detail}
 	b.cases, b.request.Wanted = append(b.cases, c), append(b.request.Wanted, wanted)
 	b.gas, b.bytes, b.tries = b.gas+c.Gas, b.bytes+work.Entry.Size()+len(wanted.Inputs), max(b.tries, c.tries)
-	c.reruns++
 }
 
 func (p *Panel) send(b *batch) {
@@ -160,6 +186,7 @@ func (p *Panel) send(b *batch) {
 	}
 	p.world.Rerun(b.to.Name, &b.request, func(reply *protocol.RerunReply, err error) {
 		hasFailed := err != nil || len(reply.Runs) != len(b.cases)
+		b.to.isBusy = err != nil && rpc.CodeOf(err) == rpc.NotReady && !rpc.IsUnserved(err)
 		if b.to.hear(b.call, p.clock.Now(), hasFailed && !isHeavy); hasFailed {
 			reply = &protocol.RerunReply{Runs: slices.Repeat([]protocol.Forerun{{State: protocol.RunSkipped}}, len(b.cases))}
 		}
@@ -183,6 +210,7 @@ func (p *Panel) watch(b *batch, patience time.Duration) {
 		for _, c := range b.cases {
 			if c.isOpen() {
 				p.Counts.Hedges++
+				p.notePutOff(c, b.to, !isSilent)
 				c.isRerunning, c.tries = false, min(c.tries+1, mostDoublings)
 				p.advance(c)
 			}
@@ -190,10 +218,16 @@ func (p *Panel) watch(b *batch, patience time.Duration) {
 	})
 }
 
+func (p *Panel) notePutOff(c *Case, by *link, isPutOff bool) {
+	if isPutOff && by.Machine != p.roster.Self.Machine {
+		c.wasPutOff, c.shared = true, ""
+	}
+}
+
 func (p *Panel) takeReruns(b *batch, reply *protocol.RerunReply) {
 	var pending []*Case
 	for i, c := range b.cases {
-		c.reruns--
+		p.notePutOff(c, b.to, b.to.isBusy)
 		switch run := &reply.Runs[i]; {
 		case run.State == protocol.RunDone:
 			p.take(c, Run{By: b.to.Node, Sum: run.Sum, packed: run.Outcome})

@@ -24,7 +24,7 @@ type Node struct {
 type Roster struct {
 	Self *Node
 	// StandsAlone means that the log can go on with no other machine than that of Self. So must its transactions (P5),
-	// and a process on this machine makes the second run while no other machine answers.
+	// and a process on this machine makes the second run while no other machine answers, not even that it is busy.
 	// Otherwise a live log has a live sequencer elsewhere, and that can make it.
 	StandsAlone bool
 
@@ -96,6 +96,7 @@ func (p *Panel) followRoster() {
 	if r == p.roster {
 		return
 	}
+	p.own.Node = r.Self
 	p.roster, p.runners, p.forerunners = r, relink(p.runners, r.runners(p.seed)), relink(p.forerunners, r.forerunners)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/packing"
 )
 
@@ -22,10 +23,14 @@ const workBits = 16
 // HaveSameWork reports whether the runs with two checksums had the same entry and inputs. It is wrongly true once in 65,536 times.
 func HaveSameWork(a, b uint64) bool { return (a^b)>>(64-workBits) == 0 }
 
-// Sum returns the checksum of a run, given its whole outcome.
+// Sum returns the checksum of a run, given its whole outcome. Since compat.DigestWithoutGroups it covers the Digest, which a settlement repeats.
 func (s *Summer) Sum(w *Work, o *Outcome) uint64 {
 	s.buffer = o.AppendDigested(s.buffer[:0])
-	return s.sum(w, o, xxhash.Sum64(s.buffer))
+	digest := xxhash.Sum64(s.buffer)
+	if digest != o.Digest && w.Entry.Rules.Has(compat.DigestWithoutGroups) { // one of them is wrong, so this run must match no right one
+		digest = xxhash.Sum64(binary.LittleEndian.AppendUint64(s.buffer, o.Digest))
+	}
+	return s.sum(w, o, digest)
 }
 
 // SumByDigest is Sum for a part of an outcome that has its Digest, Inputs and Outputs. It holds only since compat.DigestWithoutGroups.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/model/compat"
 )
 
 func sampleRun() (*Work, *Outcome) {
@@ -59,5 +61,22 @@ func TestARunsChecksumNeedsNoGroupsAndFollowsFromTheDigest(t *testing.T) {
 	part := &Outcome{Digest: xxhash.Sum64(o.AppendDigested(nil)), Inputs: o.Inputs, Outputs: o.Outputs}
 	if whole, byDigest := s.Sum(w, o), s.SumByDigest(w, part); whole != want || byDigest != want {
 		t.Errorf("got %x and %x, want %x", whole, byDigest, want)
+	}
+}
+
+// A settlement has the Digest, so it must not rest on one computation.
+func TestARunsChecksumCoversItsDigest(t *testing.T) {
+	var s Summer
+	w, o := &Work{Entry: &Entry{Place: Place{Rules: compat.Version4}}}, &Outcome{GasUsed: 1}
+	o.Digest = xxhash.Sum64(o.AppendDigested(nil))
+	right := s.Sum(w, o)
+	if s.SumByDigest(w, o) != right {
+		t.Error("the digest gives another checksum than the whole outcome")
+	}
+	if o.Digest++; s.Sum(w, o) == right {
+		t.Error("a wrong digest leaves the checksum as it is")
+	}
+	if o.Digest, o.GasUsed = o.Digest-1, 2; s.Sum(w, o) == right {
+		t.Error("a wrong outcome with the right digest leaves the checksum as it is")
 	}
 }
