@@ -99,16 +99,30 @@ func TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain(t *testing.T) {
 	if clocktest.Run(t, TestAHostWhoseCopyOfAnEntryHasGoneBadReadsItAgain) {
 		return
 	}
-	r := hosttest.New(t, 2, longRetention)
+	var spoiled atomic.Bool
+	expectBadCopyReadAgain(t, hosttest.New(t, 2, longRetention), func(entry.Position) bool { return !spoiled.Swap(true) })
+}
+
+func TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers(t *testing.T) {
+	if clocktest.Run(t, TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers) {
+		return
+	}
+	var spoiled atomic.Uint64
+	expectBadCopyReadAgain(t, hosttest.NewWithRelay(t, 2, longRetention), func(p entry.Position) bool {
+		spoiled.CompareAndSwap(0, uint64(p))
+		return spoiled.Load() == uint64(p)
+	})
+}
+
+func expectBadCopyReadAgain(t *testing.T, r *hosttest.Rig, spoils func(entry.Position) bool) {
 	r.Stop(first)
 	r.Run(200)
 	r.Rest()
 	time.Sleep(time.Second) // in which all is settled
 	r.Stop(second)
 	r.Stop(third)
-	var spoiled atomic.Bool
 	r.StartBehind(first, &hosttest.Censor{Alter: func(e *entry.Entry) {
-		if e.Position+50 > r.Last() && e.Previous == 0 && !spoiled.Swap(true) {
+		if e.Position+50 > r.Last() && e.Previous == 0 && spoils(e.Position) {
 			e.GasClaim = 1
 		}
 	}})
@@ -190,4 +204,22 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	if _, err := protocol.Outcomes.Call(t.Context(), r.Dial(third).Member(first).Peer, &protocol.OutcomesRequest{}); err == nil {
 		t.Error("a disputed host gives its results to another host")
 	}
+}
+
+// The second host answers its replicas, but no relay gives it entries, so it can't take the first's place.
+func TestAGroupsLastReadyHostIsSpared(t *testing.T) {
+	if clocktest.Run(t, TestAGroupsLastReadyHostIsSpared) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Stop(third)
+	r.LaunchBehind(second, &hosttest.Censor{PrunedThrough: entry.Forever})
+	r.Until("the second is stranded", func() bool { return stockAt(t, r, second, 0).Stranded })
+	r.Miscompute(first)
+	r.Until("the leader spares the first", func() bool {
+		if stopped := quarantined(t, r); len(stopped) > 0 {
+			t.Fatalf("these are in quarantine: %+v", stopped)
+		}
+		return r.Metric("sequencer-0", "weft_sequencer_spared_suspects_total") > 0
+	})
 }

@@ -8,7 +8,7 @@ import (
 	"weft.dev/weft/internal/platform/window"
 )
 
-// A gate is one flow's window at the lane, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
+// A gate is one flow's window, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
 // While any job waits, there is work in flight, whose end will let that job go.
 type gate struct {
 	window.Window
@@ -20,7 +20,10 @@ type gate struct {
 // A client has a window for each flow, which is its transactions on one set of hot contracts. The lane's queue shares the time between clients.
 var laneQueue = &window.Resource{Target: 10 * time.Millisecond, First: 64, Least: 1}
 
-type windowKey struct{ client, id uint64 }
+type windowKey struct {
+	resource   *window.Resource
+	client, id uint64
+}
 
 // isOpen reports whether a job may pass that has not waited its turn.
 func (w *gate) isOpen() bool { return w.waiting.Len() == 0 && w.HasRoom() }
@@ -29,7 +32,7 @@ func (w *gate) isOpen() bool { return w.waiting.Len() == 0 && w.HasRoom() }
 func (p *Pool) windowOf(key windowKey) *gate {
 	w := p.windows[key]
 	if w == nil {
-		w = &gate{Window: window.New(laneQueue), key: key}
+		w = &gate{Window: window.New(key.resource), key: key}
 		p.windows[key] = w
 	}
 	return w
@@ -48,7 +51,10 @@ func (p *Pool) release(w *gate, work int) {
 }
 
 func (j *job) flowKey() windowKey {
-	return windowKey{j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
+	if j.nature.isPaced {
+		return windowKey{resource: chainQueue, id: j.nature.flow}
+	}
+	return windowKey{laneQueue, j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
 }
 
 // overloadsLane reports whether many of a client's senders wait for credit. A sender's later jobs wait for their nonces instead.
@@ -67,7 +73,9 @@ func (p *Pool) takeCredit(j *job) bool {
 func (p *Pool) grantCredit(j *job, w *gate) {
 	j.credit, j.creditedAt = w, p.clock.Now()
 	j.credits = p.creditsFor(j)
-	w.Take(j.credits)
+	if w.Take(j.credits); j.holdsTurn() {
+		p.turns.Push(heldTurn{j, j.creditedAt})
+	}
 }
 
 // creditsFor returns more than 1 for an expensive job, which keeps its credits for as long as the lane has it. What the lane has can't be
@@ -81,7 +89,11 @@ func (p *Pool) creditsFor(j *job) int {
 
 // awaitCredit follows a takeCredit that has failed.
 func (p *Pool) awaitCredit(j *job) {
-	p.enqueue(j, awaitingCredit, &p.windows[j.flowKey()].waiting, 0)
+	key, flow := j.flowKey(), uint64(0)
+	if key.resource == chainQueue { // which has no window of its own for a late flow
+		flow = j.nature.lateFlow
+	}
+	p.enqueue(j, awaitingCredit, &p.windows[key].waiting, flow)
 }
 
 // taken acts on a protocol.Taken.
@@ -89,7 +101,7 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 	if j.credits > 1 && j.sender.isNext(j) { // or else the nonce that it waits for may need those credits
 		return
 	}
-	if j.credit != nil && waited > 0 {
+	if j.credit != nil && waited > 0 && !j.holdsTurn() {
 		j.credit.Adjust(1, waited, p.clock.Now()-j.creditedAt)
 	}
 	p.returnCredit(j)
