@@ -23,7 +23,7 @@ func (p *Panel) Open(c *Case) (expected int) {
 	c.expected = c.expecting[:0]
 	for _, l := range p.forerunners {
 		switch {
-		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && l.Machine == p.roster.Self.Machine:
+		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && p.isCallers(c, l):
 		case p.runsAhead(l, now):
 			c.expected = append(c.expected, l)
 			l.want(c, c.Detail)
