@@ -39,6 +39,9 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
 - [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
 - [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md).
+- [Two runs before a receipt](two-runs.md): who makes the second, what it costs, and a fallback that fed itself.
+- [Two runs before a stored result](two-runs-at-hosts.md): one rule for hosts and history, and the ways of comparing that it replaced.
+- [A second reading of two runs](a-second-reading-of-two-runs.md): nine faults, and the tests that had become weaker.
 - [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.
@@ -57,6 +60,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 ## Gateways and lanes
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
+- [Forerunners](forerunners.md): nodes without state that run the whole log, and three wrong guesses about what bounds them.
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
 - [Workers that never wait, and repairs that follow readers](lane-workers.md): what was built of it, and why it gives twice the rate and not five times.
@@ -69,6 +73,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [One kind of admission](one-kind-of-admission.md), and why an overload carried nothing.
 - [Work that an overload adds](work-that-overload-adds.md), and [the cost of the pool's loops](the-pools-loops.md).
 - [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
+- [Several lanes](several-lanes.md): one division for nodes and loops, which the named lane plans and the sequencers name.
 - [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
 - [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
 - [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.
@@ -80,6 +85,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Predicting on an overlay](overlay.md): the second core, for contracts whose state decides their keys. †
 - [Which gateway predicts what](leases.md): leases, and why they merged too much. †
+- [Steady calls skip the lane](steady-calls.md): permits that samples renew, and a window that all of a gateway's clients share.
 - [Which keys are hot](hot-keys.md), and why a backlog must not change that.
 - [Taking the readers off the leader](the-feed.md): pages of updates that are encoded once, heads through relays, and gathered witnesses.
 - [Telling gateways what the others write](updates.md): a feed of updates, in place of three rules that guessed.
@@ -109,6 +115,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [An explorer](explorer.md): an index of addresses from the claims.
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
+- [A machine that keeps freezing](a-machine-that-freezes.md) loses the lead, or the lane.
 - [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
@@ -131,6 +138,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [One replica of each group runs an entry](one-runner.md)
 - [Hosts' CPU](hosts-cpu.md): quiet groups, the busiest group, and a zone that returns; [hosts without settlements](hosts-without-settlements.md).
+- [The hosts' brake](the-hosts-brake.md): a rate, by the middle replica.
 - [A token with 20 GB of slots](large-state.md): filling it, reading it, and rebuilding its replica.
 - [Cold hosts, wake-ups and the tail of `eth_call`](cold-hosts.md)
 - [The ceiling at 400 groups](ceiling.md) † In part: the gate.

@@ -181,7 +181,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [174](bug-174-the-authority-cannot-be-revoked.md) | The authority's key can't be revoked | closed without a change of code: rolling restarts replace the authority |
 | [175](bug-175-most-clocks-ahead.md) | Once most clocks have been ahead, `block.timestamp` needs 64 times the error to return | fixed |
 | [176](bug-176-long-searches-of-a-group-that-is-down.md) | While a group was down, two clients' long searches held up everybody's polls | fixed |
-| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | open |
+| [177](bug-177-a-node-that-computes-wrongly.md) | A node that computes wrongly answers before it is caught | fixed |
 | [178](bug-178-a-refilled-store-had-no-ends.md) | A store that was refilled after a recovery did not know where the old log had ended | fixed |
 | [179](bug-179-five-neighbouring-groups-down.md) | With five neighbouring groups down, the first one's outcomes never came | fixed |
 | [180](bug-180-a-payment-overtakes-its-funds.md) | A payment that overtook the nonce which funds it was refused | fixed |
@@ -469,7 +469,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [502](bug-502-code-was-asked-of-only-one-relay.md) | Code was asked of only the first relay | fixed |
 | [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 | [501](bug-501-a-call-fetched-codes-one-by-one.md) | A call ran again for each code that its gateway lacked | fixed |
-| [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | open |
+| [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | `go test ./internal/gateway/txpool -run HearsNoHost` |
 | [504](bug-504-work-left-to-slow-hosts.md) | Nothing bounds the light work that one client leaves to slow hosts | open |
 | [505](bug-505-a-heavy-call-races-the-lane.md) | A heavy call of a busy contract races the lane | open |
 | [516](bug-516-code-fills-a-narrow-line.md) | On a narrow line, a gateway fetches code many times over | open |
@@ -502,9 +502,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | fixed |
 | [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
 | [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
-| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep others' calls off the short path, and in one loop | a [known issue](../docs/known-issues.md) |
+| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep a contract's calls in the lane, and others' in one loop | a [known issue](../docs/known-issues.md) |
 | [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
-| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/serial -run ComeTogether` |
+| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/division -run ComeTogether` |
 | [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
 | [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
 | [379](bug-379-an-unsettled-entry-waits.md) | A replica that nobody asks holds an unsettled entry for over a second | a [known issue](../docs/known-issues.md) |
@@ -544,6 +544,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
+| [564](bug-564-an-aim-that-doubled.md) | A call that reads the block waited for 20 s after a few stalls of the log | fixed |
+| [565](bug-565-what-two-runs-do-not-catch.md) | Two runs do not catch a release that is wrong everywhere, bad memory, or a wrong call or trace | open |
 
 ## Earlier bugs
 
@@ -575,7 +577,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | A backup still took a damaged archive and then failed | Reading every key does not read every block of a table | `weft-lab chaos --seed 2008 --rounds 22 --retention 10s`; `go test ./internal/platform/database` |
 | A transaction ran though every submission of it had been refused (P4) | A submission that had been handed to a gateway which then froze joined a job that was waiting already, and got that job's refusal. The frozen gateway ran its copy later. A refusal for lack of funds could also outlive a doubt | `go test ./internal/gateway/txpool -run IsNeverRefused` |
 | A relay inside a sequencer that found its archive damaged stayed empty for as long as the log stood still | It saw a gap only when the next batch came, and forgot how far it had got | `go test ./internal/relay -run TestARelayFillsItselfWhile` |
-| Replicas stored different histories, and all three stopped answering | A participant adopted its lead's outcome without checking it against its digest, so a damaged one was stored | `go test ./internal/host -run TestAHostOutvotedByOtherParticipants`, in some runs |
+| Replicas stored different histories, and all three stopped answering | A participant adopted its lead's outcome without checking it against its digest, so a damaged one was stored | It showed in some runs of a test that went with the samples between groups |
 | A transaction that touched over 64 new keys while one of their groups seemed down never ran, nor did its sender's later ones, and a core of the gateway spun for ever | A round in which nothing ran inherited "cut short" from the round before, so it never stood | That way to predict is gone |
 | After a restart a host reported only a fraction of its disk, so a replica that was seconds behind copied its whole snapshot | Pebble's sum leaves out the blob files that it found on opening | `go test ./internal/host/store -run TestTheSizeCounts` |
 | A host held 2.5 GB while contracts were created faster than it could store them | Its backlog was bounded in entries, and each can bring 72 KB of code | `weft bench --workload fill` on a few cores; `go test ./internal/host/schedule -run TestCreations` |

@@ -112,6 +112,9 @@ type Machine struct {
 	// Interprets keeps Run from using compiled traces.
 	Interprets bool
 
+	isIndependent bool
+	checks        *Checks // see UseChecks
+
 	chainID   uint64
 	evm       *vm.EVM
 	world     world
@@ -134,9 +137,19 @@ func NewMachine(chainID uint64) *Machine {
 	return m
 }
 
+// NewIndependentMachine returns a Machine that computes each precompile anew, and so takes nothing from any other run. See Remember.
+func NewIndependentMachine(chainID uint64) *Machine {
+	m := &Machine{chainID: chainID, traces: Traces, isIndependent: true}
+	m.renew()
+	return m
+}
+
+// UseChecks has an independent Machine take what it can from checks in its next runs, and add its own to them. They may be nil.
+func (m *Machine) UseChecks(checks *Checks) { m.checks = checks }
+
 // renew drops all that earlier runs have left.
 func (m *Machine) renew() {
-	*m = Machine{Interprets: m.Interprets, chainID: m.chainID, traces: m.traces}
+	*m = Machine{Interprets: m.Interprets, isIndependent: m.isIndependent, checks: m.checks, chainID: m.chainID, traces: m.traces}
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
@@ -150,7 +163,11 @@ func (m *Machine) renew() {
 		Random:      new(common.Hash),
 	}, &m.world, ChainConfig(m.chainID), vm.Config{})
 	m.evm.SetJumpDestCache(jumpDests)
-	m.world.precompiles = rememberedPrecompiles(&m.world.verified)
+	if m.isIndependent {
+		m.world.precompiles = checkedPrecompiles(m)
+	} else {
+		m.world.precompiles = rememberedPrecompiles(&m.world.verified)
+	}
 	m.evm.SetPrecompiles(m.world.precompiles)
 	m.UseTraces(m.traces)
 }

@@ -73,9 +73,13 @@ const (
 	maxNotedBytes = 64 << 10
 )
 
+// isWorthKeeping goes by the price. ECRECOVER's is the least that is worth it, and the price must also cover going through the input.
+func isWorthKeeping(p vm.PrecompiledContract, input []byte) bool {
+	return p.RequiredGas(input) >= max(params.EcrecoverGas, uint64(len(input)))
+}
+
 func (p remembered) Run(input []byte) ([]byte, error) {
-	// ECRECOVER's price is the least that is worth it, and the price must also cover hashing the input.
-	if p.RequiredGas(input) < max(params.EcrecoverGas, uint64(len(input))) {
+	if !isWorthKeeping(p, input) {
 		return p.PrecompiledContract.Run(input)
 	}
 	call := precompileCall{p.address, sha256.Sum256(input)}
@@ -95,7 +99,7 @@ func (p remembered) Run(input []byte) ([]byte, error) {
 }
 
 // Remember takes what Machine.Verified has returned in another process, so that no run here repeats those checks.
-// A process whose runs are the second computation of an entry, as a host's are, must not call it.
+// In a process that calls it, the second run of an entry must be on a NewIndependentMachine.
 func Remember(verified []byte) error {
 	r := packing.Read(verified)
 	for r.Left() > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/loop"
@@ -20,17 +21,33 @@ func (l *Lane) status() (status serial.Status) {
 	return status
 }
 
+// families counts those that this node has, unless it is named.
+func (l *Lane) families() (n int) {
+	l.finishing.Await(func() { n = l.familiesIn(l.finisher.Log()) })
+	return n
+}
+
+func (l *Lane) familiesIn(log *predict.Log) (n int) {
+	for _, share := range log.Division.Shares {
+		if share.Seat.Node == l.env.Self.Name && share.Seat.Node != log.Lane.Node {
+			n++
+		}
+	}
+	return n
+}
+
 // counts are the totals of all a lane's loops.
 type counts struct {
 	serial.Counts
 	finisher finish.Counts
+	moves    uint64
 }
 
 func (l *Lane) counts() (c counts) {
 	for _, p := range l.loops {
 		p.Await(func() { c.Add(p.serial.Counts) })
 	}
-	l.finishing.Await(func() { c.finisher = l.finisher.Counts })
+	l.finishing.Await(func() { c.finisher, c.moves = l.finisher.Counts, l.member.Moves })
 	return c
 }
 
@@ -52,14 +69,14 @@ func (g *busyGauge) read(l *loop.Loop) int {
 
 // export tells operators what the lane is doing.
 func (l *Lane) export() {
-	var busy [serial.MostLoops]busyGauge
+	var busy [protocol.MostLoops]busyGauge
 	l.env.OnHealth(func(health *protocol.HealthReply) {
 		s, busiest := l.status(), 0
 		for i, p := range l.loops {
 			busiest = max(busiest, busy[i].read(p.Loop))
 		}
 		health.Lane = &protocol.LaneHealth{
-			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, BusyPermille: busiest,
+			Named: s.Lane.Node == l.env.Self.Name, Term: s.Lane.Term, Families: l.families(), BusyPermille: busiest,
 			Queued: s.Queued, SetAside: s.SetAside, Unfinished: s.Unfinished, QueuedMs: s.QueuedFor.Milliseconds(),
 		}
 	})
@@ -91,8 +108,8 @@ func (l *Lane) export() {
 	counter("runs_ahead_used", "Those of them that did not have to be repeated.", func(c counts) uint64 { return c.Stood })
 	counter("replays", "Ordered entries whose outputs were foreseen by replaying a recording.", func(c counts) uint64 { return c.finisher.Replays })
 	counter("replays_wrong", "Entries whose outputs were not as foreseen. That is a bug: it changes no receipt, but ends replays until a restart.", func(c counts) uint64 { return c.finisher.Misforeseen })
-	counter("short", "Attempts that took the short path, with their gateways' claims and no prediction.", func(c counts) uint64 { return c.Short })
-	counter("short_voids", "Those of them that turned out void.", func(c counts) uint64 { return c.ShortVoids })
+	counter("steady", "Finished offers whose gateways were told that such calls may skip the lane.", func(c counts) uint64 { return c.Steady })
+	counter("recalls", "Times that it called the steady writers of some keys back, for a transaction that needs those to stand still.", func(c counts) uint64 { return c.Recalls })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
 	counter("walks", "Walks over spoiled attempts, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
@@ -100,6 +117,7 @@ func (l *Lane) export() {
 	counter("holds", "Times that the lane served one transaction alone.", func(c counts) uint64 { return c.Holds })
 	counter("scouts", "Runs that waited for each witness, to find the keys of a long list.", func(c counts) uint64 { return c.Scouts })
 	counter("reservations", "Times that it kept the keys of one saved transaction still.", func(c counts) uint64 { return c.Reservations })
+	counter("moves", "Moves of a family of calls to another lane or loop that this node has proposed.", func(c counts) uint64 { return c.moves })
 	counter("turned_down", "Attempts that got no position.", func(c counts) uint64 { return c.TurnedDown })
 	counter("late", "Predictions that missed their block.", func(c counts) uint64 { return c.Late })
 	counter("voids", "Attempts that turned out void.", func(c counts) uint64 { return c.Voids })
@@ -111,12 +129,13 @@ func (l *Lane) export() {
 	gauge := func(name, help string, value func(serial.Status) int) {
 		l.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_lane_" + name, Help: help}, func() float64 { return float64(value(l.status())) })
 	}
-	gauge("named", "1 if the sequencers have named this lane, and 0 if it stands by.", func(s serial.Status) int {
+	gauge("named", "1 if the sequencers have named this lane, and otherwise 0.", func(s serial.Status) int {
 		if s.Lane.Node == l.env.Self.Name {
 			return 1
 		}
 		return 0
 	})
+	gauge("families", "Families of calls that this lane predicts in place of the named one.", func(serial.Status) int { return l.families() })
 	gauge("queued", "Transactions that wait for the lane's core.", func(s serial.Status) int { return s.Queued })
 	gauge("set_aside", "Transactions that wait for an earlier nonce, witnesses or code.", func(s serial.Status) int { return s.SetAside })
 	gauge("unfinished", "Attempts that have no final outcome yet.", func(s serial.Status) int { return s.Unfinished })

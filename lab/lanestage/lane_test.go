@@ -12,11 +12,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/lane"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -88,7 +91,7 @@ func measure(b *testing.B, config workload.Config, part string) {
 	share(c.Runs, "%on-loop")
 	share(c.RunsAhead-c.Stood, "%wasted")
 	share(c.Reruns, "%reruns")
-	share(c.Short, "%short")
+	share(c.Steady, "%steady")
 	share(c.Voids, "%void")
 }
 
@@ -96,7 +99,7 @@ func measure(b *testing.B, config workload.Config, part string) {
 type stage struct {
 	log       *log
 	loops     []*predictor
-	division  *serial.Division
+	node      *serial.Node
 	finishing finishing
 	finisher  *finish.Finisher
 
@@ -135,15 +138,16 @@ func start(ctx context.Context, l *load) *stage {
 		})
 	})
 	s.gateways = newGateways(s.log, c.Codes)
-	s.finishing = finishing{loop.New(), s.log, &sync.Pool{New: func() any { return execute.New(chainID) }}}
+	s.finishing = finishing{loop.New(), s.log, &sync.Pool{New: func() any { return execute.New(chainID) }}, c.Codes}
 	var lanes []*serial.Lane
 	for i := range lane.Loops() {
 		p := &predictor{hosts: hosts{loop.New(), s.log}, stage: s, sifting: loop.New()}
 		pprof.Do(ctx, pprof.Labels("part", "workers"), func(context.Context) { p.workers = lane.StartWorkers(ctx, p.Loop, i) })
-		p.lane = serial.New(serial.Config{ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
+		p.lane = serial.New(serial.Config{Name: named.Node, ChainID: chainID, Cache: c, Workers: p.workers}, &p.Clock, p)
 		s.loops, lanes = append(s.loops, p), append(lanes, p.lane)
 	}
-	s.division = serial.Divide(lanes)
+	s.node = serial.Join(lanes)
+	member := division.NewMember(division.Config{Name: named.Node, Loops: len(lanes), Tally: &s.node.Tally}, &s.finishing.Clock, s)
 	s.finisher = finish.New(finish.Config{ChainID: chainID, Codes: c.Codes, SpareCores: runtime.GOMAXPROCS(0) / 2}, &s.finishing.Clock, s.finishing)
 
 	idle := func() time.Duration { return loop.Now() + time.Hour }
@@ -155,15 +159,32 @@ func start(ctx context.Context, l *load) *stage {
 	}
 	run(ctx, "finisher", s.finishing.Loop, func() time.Duration {
 		if events := s.finisher.Events(); len(events) > 0 {
-			for i, own := range s.division.Split(events) {
+			for i, own := range s.node.Split(events) {
 				if p := s.loops[i]; len(own) > 0 {
 					p.Post(func() { p.lane.Handle(own) })
 				}
 			}
 		}
-		return s.finisher.Flush()
+		return min(member.Flush(named, s.finisher.Log().Division), s.finisher.Flush())
 	})
 	return s
+}
+
+func (s *stage) Loops() []protocol.LoopReport { return s.node.Loops() }
+
+func (s *stage) Propose(d *protocol.Division) { s.finisher.Propose(d) }
+
+func (s *stage) Send(string, *protocol.Census) { panic("this benchmark has one lane") }
+
+// route is a gateway's, but keeps all of a request's offers while one's family is moving.
+func (s *stage) route(offered *protocol.Offered, data []byte) {
+	for ; ; time.Sleep(time.Millisecond) {
+		d := s.log.division.Load()
+		if share := d.ShareOf(protocol.FamilyOf(data), named); !share.IsMoving {
+			offered.Loop, offered.Division = share.Seat.Loop, d.Version
+			return
+		}
+	}
 }
 
 // offerAll returns once every offer has its outcome.
@@ -189,8 +210,9 @@ func (s *stage) offerAll(ctx context.Context) {
 
 func (s *stage) offer(request []offer) {
 	decoded := make([][]*serial.Offer, len(s.loops))
-	for _, offered := range s.gateways.prepare(request) {
-		o, loop, err := s.division.Decode(&offered)
+	for i, offered := range s.gateways.prepare(request) {
+		s.route(&offered, request[i].message.Data)
+		o, loop, err := s.node.Decode(&offered)
 		if err != nil {
 			panic(err)
 		}
@@ -224,7 +246,7 @@ func (s *predictor) Report(_ string, report *protocol.ReportRequest) {
 		for _, returned := range report.Returned {
 			o := s.stage.log.offers[returned.Ticket]
 			o.Replaces, o.Heavy, o.Insists, o.outside = returned.Replaces, returned.Reason == protocol.OverBudget, true, nil
-			s.offer([]offer{o})
+			go s.offer([]offer{o})
 		}
 	})
 }
@@ -238,6 +260,8 @@ func (s *predictor) Submit(attempts []*finish.Attempt) {
 }
 
 func (s *predictor) Reserve([]entry.Key) {}
+
+func (s *predictor) Recall([]entry.Key) {}
 
 func (s *predictor) Lap(uint64) time.Duration {
 	before := s.lapAt
@@ -259,6 +283,7 @@ type finishing struct {
 	*loop.Loop
 	log       *log
 	executors *sync.Pool
+	codes     cache.Codes
 }
 
 func (f finishing) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {
@@ -279,6 +304,26 @@ func (f finishing) Outputs(request *protocol.OutputsRequest, done func(*protocol
 		f.Post(func() { done(reply, nil) })
 	})
 }
+
+var roster = agreement.NewRoster("lane", []cluster.Node{{Name: "lane", Role: cluster.Lane}, {Name: "gateway", Role: cluster.Gateway}}, nil)
+
+func (finishing) Roster() *agreement.Roster { return roster }
+
+// Rerun takes cores that would be another machine's.
+func (f finishing) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	go pprof.Do(context.Background(), pprof.Labels("part", "second runs"), func(context.Context) {
+		x := f.executors.Get().(*execute.Executor)
+		defer f.executors.Put(x)
+		reply, _, err := rerun.Answer(x, f.codes, request)
+		time.AfterFunc(orderingTakes, func() { f.Post(func() { done(reply, err) }) })
+	})
+}
+
+func (finishing) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, error)) {
+	panic("this benchmark has no forerunner")
+}
+
+func (finishing) Object(*protocol.Objection) { panic("two runs differ") }
 
 func (finishing) Outcome(*entry.Place, func(*entry.Outcome, error)) {
 	panic("an entry needs hosts, which this benchmark does not have")

@@ -11,10 +11,12 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/brake"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -67,7 +69,7 @@ func (o remote) Execute(w *finish.Worker) {
 		o.spawn(func() {
 			for w.Next(func() { o.loop.post(func() {}) }) {
 				began, gas := o.w.now, uint64(0)
-				if o.w.withExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
+				if o.withOwnExecutor(func(x *execute.Executor) { gas = w.Run(x) }); gas > 0 {
 					o.spend(o.w.timeOf(gas))
 				}
 				w.Charge(o.w.now - began)
@@ -98,7 +100,13 @@ func (o remote) Entries(request *protocol.EntriesRequest, done func(*protocol.En
 				return o.w.log.entries[p-1], o.w.log.settlement(p, head)
 			})
 		})), nil
-	}, done)
+	}, func(reply *protocol.EntriesReply, err error) {
+		if err != nil && o.w.prunes {
+			o.w.mark("fault: relays say that they have pruned an entry", o, request.Positions)
+			err = rpc.Errorf(rpc.Pruned, "%v", err)
+		}
+		done(reply, err)
+	})
 }
 
 func (o remote) GroupOf(address common.Address) entry.Group { return o.placement().GroupOf(address) }
@@ -285,18 +293,30 @@ func (s viewState) Code(address common.Address, _ common.Hash) ([]byte, bool) {
 	return code, err == nil
 }
 
-func (o gatewayWorld) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (o gatewayWorld) Replicas(group entry.Group) int { return len(o.node.w.groups[group]) }
+
+func (o gatewayWorld) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	fallible(o.remote, func() (*protocol.ProgressReply, error) {
-		reached, _ := askGroup(o.node, group, func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) })
-		return &protocol.ProgressReply{Light: reached, Heavy: reached}, nil
+		serve := func(h *host, reply func(entry.Position, status)) { reply(h.progress(), answered) }
+		var reached entry.Position
+		if hosts := o.node.w.groups[group]; replica == brake.AnyReplica || replica >= len(hosts) {
+			reached, _ = askGroup(o.node, group, serve)
+		} else if at, s := call(o.node, hosts[replica].node, patience, func(reply func(entry.Position, status)) { serve(hosts[replica], reply) }); s == answered {
+			reached = at
+		} else {
+			return nil, errors.New("the host does not answer")
+		}
+		return &protocol.ProgressReply{Light: reached, Heavy: reached, Taken: entry.Forever}, nil
 	}, done)
 }
 
 func (o remote) Outcome(at *entry.Place, done func(*entry.Outcome, error)) {
 	place := *at
 	fallible(o, func() (*entry.Outcome, error) {
-		answer := protocol.ReceiptPart.Of(o.outcome(&place))
-		answer.Answerer = entry.NodeIDOf("a host")
+		whole := o.outcome(&place)
+		answer := protocol.ReceiptPart.Of(whole)
+		answer.Answerer = whole.Answerer
+		o.w.spoilAnswer(answer)
 		return answer, nil
 	}, done)
 }

@@ -12,9 +12,7 @@ import (
 
 // This file has a host's answers to other nodes.
 
-func (h *host) current() bool { return h.hearsLog() && !h.faulty }
-
-func (h *host) hearsLog() bool { return h.w.now < h.currentUntil }
+func (h *host) current() bool { return h.w.now < h.currentUntil }
 
 // progress goes by the entries that have been run, since a simulated host has no queue of them.
 func (h *host) progress() entry.Position {
@@ -24,11 +22,22 @@ func (h *host) progress() entry.Position {
 	if _, executed := h.graph.Prefix(); executed < h.graph.Watermark() || !h.current() {
 		return executed
 	}
+	if h.runner != h {
+		return h.runnerReached
+	}
 	return entry.Forever
 }
 
 func askOutcome(from *node, g entry.Group, request *protocol.AwaitRequest) (*entry.Outcome, bool) {
-	return askGroup(from, g, func(h *host, reply func(*entry.Outcome, status)) { h.await(request, reply) })
+	return askGroup(from, g, func(h *host, reply func(*entry.Outcome, status)) {
+		h.await(request, func(o *entry.Outcome, s status) {
+			if o != nil {
+				o = new(*o)
+				o.Answerer = entry.NodeIDOf(h.name)
+			}
+			reply(o, s)
+		})
+	})
 }
 
 // await gives an outcome that is whole while it is in memory, and then only the group's part.

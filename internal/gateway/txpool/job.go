@@ -27,7 +27,7 @@ const (
 	awaitingCredit              // its flow's turn with the lane
 	resting                     // a moment, after something has failed
 
-	// In these it is being prepared. If it is for the lane, it holds credit.
+	// In these it is being prepared. If it is for the lane, or is steady and has hot keys, it holds credit.
 	queued        // a core
 	running       // the end of its signature check or run
 	fetching      // witnesses, code or its sender's nonce
@@ -89,6 +89,7 @@ type job struct {
 	creditedAt    time.Duration
 	prepared      *draft.Draft      // its last run, from the end of that until it waits, is offered, or has its outcome
 	offer         *protocol.Offered // while it is atLane, so that another lane can be sent it
+	link          *laneLink         // of its last offer
 	staysHere     bool              // that offer is for the gateway's own lane. See mayStayHere
 	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
 	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
@@ -109,14 +110,19 @@ type nature struct {
 	cost        time.Duration // of its last run
 	heavy       bool          // it needs more than fair.GasBudget
 	hot         bool          // it has used a hot or contended key, or been void
-	flow        uint64        // names the hot keys that it uses, once it is known to be for the lane
+	flow        uint64        // names the hot keys that it uses, once it is known to need credit
+	shape       uint64        // of its last run, or 0 if it may not skip the lane whatever that is
+	skipsLane   bool          // a permit covers that shape, and nothing else takes it to the lane
+	isPaced     bool          // and it has hot keys, so its credit is of a chainQueue
+	isSample    bool          // it goes to the lane so that its permit is renewed
 	coreFlow    uint64        // see streak
 	lateFlow    uint64        // if it has waited long for a group or a nonce. See lateFlowOf
 	group       entry.Group   // the last that it waited for
 	needsGroup  bool          // and that is not in doubt
 	inOutage    bool          // it grew late while others of its client waited for a group. Until it has run, nobody knows if it needs that too
-	lagging     entry.Group   // the last at whose window it waited
-	passed      []entry.Group // those at whose windows it has had its turn
+	lagging     entry.Group   // the last at whose brake it waited
+	passed      []entry.Group // those at whose brakes it has had its turn
+	gas         uint64        // of the run with which it last came to a brake
 	setbacks    int           // voids, searches that ended on a wrong guess, and runs in the lane that went over the budget
 	outlasted   uint8         // see protocol.Returned
 	reserved    bool          // its last run writes a key that the lane has reserved
@@ -196,9 +202,10 @@ func (p *Pool) setState(j *job, next state) {
 		j.settle(nil)
 	}
 	if next != atLane {
-		p.lane.dropOffer(j)
+		p.lanes.dropOffer(j)
 	}
-	if next.isWaiting() || next >= checking && next != atLane {
+	keepsCredit := next == atLane || (next == submitted || next == ordered) && j.holdsTurn()
+	if next.isWaiting() || next >= checking && !keepsCredit {
 		p.returnCredit(j)
 	}
 	p.measure(j)
@@ -282,7 +289,7 @@ func (p *Pool) restFor(j *job, why cause, d time.Duration) {
 // advance decides what a job does next. Whatever it waited for has come, or may have.
 //
 // It starts from the facts each time, and not from the job's last state, so it does no harm to wake a job too often.
-// A job without a sender has yet to have its signature checked, and one with a flow is known to be for the lane.
+// A job without a sender has yet to have its signature checked, and one with a flow is known to need credit.
 func (p *Pool) advance(j *job) {
 	switch s := j.sender; {
 	case s == nil && j.nature.isCopy && len(j.requests) == 0: // its client has sent it again elsewhere
@@ -388,7 +395,7 @@ func (p *Pool) finish(j *job, place *entry.Place, outcome *entry.Outcome) {
 	if j.mayMissClient {
 		p.memory.Results.Keep(j.tx.Hash, Result{Tx: j.tx, Place: *place, Outcome: outcome, Saved: true}, j.tx.Bytes()+outcome.Msgsize(), p.clock.Now())
 	}
-	p.sendToGroups(j, place)
+	p.sendToGroups(j, place, outcome.GasUsed)
 	p.noteAttempt(j)
 	p.end(j, nil)
 }

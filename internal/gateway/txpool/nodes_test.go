@@ -10,19 +10,23 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/attempt/predict"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/txpool"
+	"weft.dev/weft/internal/lane/division"
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/detector"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )
@@ -51,6 +55,7 @@ type node struct {
 	cache   *cache.Cache
 	hearers []func(updates []byte)
 	meter   detector.Meter
+	roster  *agreement.Roster
 
 	paused bool // it does nothing, and what is sent to it waits
 	killed bool // likewise, but an offer to it fails
@@ -239,7 +244,7 @@ func (l *loop) Entries(request *protocol.EntriesRequest, done func(*protocol.Ent
 	n := l.n
 	l.ask(others, nil, func() func() {
 		if slices.Min(request.Positions) <= n.pruned {
-			return func() { done(nil, errors.New("pruned")) }
+			return func() { done(nil, rpc.Errorf(rpc.Pruned, "pruned")) }
 		}
 		reply := logtest.WithSources(request.Positions, 512, func(p entry.Position) (*entry.Entry, *entry.Settlement) {
 			return n.log[p-1].Entry, n.log[p-1].settlement
@@ -257,9 +262,41 @@ func (l *loop) Outcome(place *entry.Place, done func(*entry.Outcome, error)) {
 		if place.Position <= n.pruned {
 			return func() { done(nil, errors.New("pruned")) }
 		}
-		return func() { done(e.outcome, nil) }
+		answer := *e.outcome
+		answer.Answerer = entry.NodeIDOf("host")
+		return func() { done(&answer, nil) }
 	})
 }
+
+// Roster has two nodes that make all second runs, on cores of their own, and one that stands for all hosts.
+func (l *loop) Roster() *agreement.Roster {
+	if l.roster == nil {
+		nodes := []cluster.Node{{Name: l.name}, {Name: "relay-0", Role: cluster.Relay}, {Name: "relay-1", Role: cluster.Relay}, {Name: "host", Role: cluster.Host}}
+		var forerunners []string
+		for _, f := range l.n.forerunners {
+			nodes, forerunners = append(nodes, cluster.Node{Name: f.name, Role: cluster.Forerunner}), append(forerunners, f.name)
+		}
+		l.roster = agreement.NewRoster(l.name, nodes, forerunners)
+	}
+	return l.roster
+}
+
+func (l *loop) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	reply, gas, err := rerun.Answer(l.n.executor, allCode(l.n.code), request)
+	due := l.n.now
+	if len(request.Wanted) > 0 && request.Wanted[0].Detail == protocol.SumOnly { // otherwise it runs beside the hosts, whose runs take no time here
+		due += l.n.timeOf(gas)
+	}
+	l.ask(others, func() bool { return l.n.now < due }, func() func() { return func() { done(reply, err) } })
+}
+
+type allCode map[common.Hash][]byte
+
+func (c allCode) Get(hash common.Hash) ([]byte, bool) { return c[hash], c[hash] != nil }
+
+func (allCode) Add(common.Hash, []byte) bool { return false }
+
+func (l *loop) Object(o *protocol.Objection) { l.n.Errorf("%s objects: %+v", l.name, o) }
 
 func (l *loop) Execute(w *finish.Worker) { l.drive(w, l.n.now) }
 
@@ -391,7 +428,7 @@ func (g *gateway) Work(tasks []*draft.Task, done func()) {
 }
 
 func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(error)) {
-	to := g.n.lanes[slices.IndexFunc(g.n.lanes, func(l *lane) bool { return l.name == name })]
+	to := g.n.laneNamed(name)
 	g.n.story.offered(g.name, name, request)
 	for i := 0; g.onOffer != nil && i < len(request.Offers); i++ {
 		g.onOffer(&request.Offers[i])
@@ -403,7 +440,7 @@ func (g *gateway) Offer(name string, request *protocol.OfferRequest, done func(e
 		}
 		var decoded []*serial.Offer
 		for i := range request.Offers {
-			offer, err := to.Decode(&request.Offers[i])
+			offer, _, err := to.loops.Decode(&request.Offers[i])
 			if err != nil {
 				g.n.Fatal(err)
 			}
@@ -470,11 +507,16 @@ func (g *gateway) FindRecent(hash common.Hash, seq uint64, done func(*entry.Plac
 	})
 }
 
-func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply, error)) {
+func (g *gateway) Replicas(entry.Group) int { return 3 }
+
+func (g *gateway) Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error)) {
 	n := g.n
 	g.ask(others, nil, func() func() {
 		reached := n.watermark()
-		if int(reached) == len(n.log) {
+		if max(replica, 0) < n.slowReplicas {
+			reached = n.slowWatermark()
+		}
+		if int(reached) == len(n.log) || n.keepsUp != nil && n.keepsUp(group) {
 			reached = entry.Forever
 		} else if n.hostsJump != 0 {
 			reached -= reached % n.hostsJump
@@ -482,7 +524,7 @@ func (g *gateway) Progress(group entry.Group, done func(*protocol.ProgressReply,
 		if n.down[group] {
 			return func() { done(nil, errors.New("no host answers")) }
 		}
-		reply := &protocol.ProgressReply{Light: reached, Heavy: reached}
+		reply := &protocol.ProgressReply{Light: reached, Heavy: reached, Taken: entry.Forever}
 		if n.logReachesHosts != 0 {
 			reply.Taken = reached
 		}
@@ -519,6 +561,8 @@ func (s latestState) Code(_ common.Address, hash common.Hash) ([]byte, bool) {
 type lane struct {
 	*serial.Lane
 	loop
+	loops     *serial.Node // of only that one
+	member    *division.Member
 	finisher  *finish.Finisher
 	finishing loop
 	penalty   int // as in serial.Config
@@ -564,7 +608,21 @@ func (l *lane) flushFinisher() time.Duration {
 	if events := l.finisher.Events(); len(events) > 0 {
 		l.post(func() { l.Handle(events) })
 	}
-	return l.finisher.Flush()
+	log := l.finisher.Log()
+	return min(l.member.Flush(log.Lane, log.Division), l.finisher.Flush())
+}
+
+func (l *lane) Loops() []protocol.LoopReport { return l.loops.Loops() }
+
+func (l *lane) Propose(d *protocol.Division) { l.finisher.Propose(d) }
+
+func (l *lane) Send(name string, census *protocol.Census) {
+	to := l.n.laneNamed(name)
+	l.n.send(hop, to.isStopped, func() { to.member.Hear(census) })
+}
+
+func (n *network) laneNamed(name string) *lane {
+	return n.lanes[slices.IndexFunc(n.lanes, func(l *lane) bool { return l.name == name })]
 }
 
 func (l *lane) Submit(attempts []*finish.Attempt) {
@@ -574,6 +632,8 @@ func (l *lane) Submit(attempts []*finish.Attempt) {
 }
 
 func (l *lane) Reserve(keys []entry.Key) { l.finisher.Reserve(keys) }
+
+func (l *lane) Recall(keys []entry.Key) { l.finisher.Recall(keys) }
 
 func (l *lane) Report(name string, report *protocol.ReportRequest) {
 	to := l.n.gateways[slices.IndexFunc(l.n.gateways, func(g *gateway) bool { return g.name == name })]

@@ -2,7 +2,7 @@
 //
 // The pool checks the signature, runs the transaction to find its keys, and fetches their witnesses (prepare.go). If none of
 // them is hot, it submits the attempt itself (direct.go). Otherwise it offers the transaction to the lane (lane.go), as far as it has
-// credit (window.go). It takes no locks, and builds on no attempt.
+// credit (window.go). Steady calls it submits itself, hot or not (steady.go). It takes no locks, and predicts on no attempt's writes.
 //
 // Whatever can't go on waits as bytes, without a run, a witness or a timer, and is prepared again when its turn comes: for a
 // core (cores.go), for credit, for an earlier nonce (sender.go), or for a group that is down (groups.go) or lags (lag.go).
@@ -29,6 +29,7 @@ import (
 	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/gateway/steady"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -58,8 +59,10 @@ type World interface {
 	Find(hash common.Hash, seq uint64, done func(*entry.Place, error))
 	// FindRecent is Find in only as much of the log as the relays have, so it needs no history, and nil proves nothing.
 	FindRecent(hash common.Hash, seq uint64, done func(*entry.Place, error))
-	// Progress asks a group's healthiest host how far it has got.
-	Progress(group entry.Group, done func(*protocol.ProgressReply, error))
+	// Replicas returns how many hosts a group has.
+	Replicas(group entry.Group) int
+	// Progress asks one of those, or brake.AnyReplica, how far it has got.
+	Progress(group entry.Group, replica int, done func(*protocol.ProgressReply, error))
 	// Samples returns one address of each group that hosts any.
 	Samples() []common.Address
 	// DryRun runs a transaction with predict.OnState, at a client's expense, on the state after all that was saved before the call.
@@ -146,8 +149,10 @@ type Pool struct {
 	rollCall  rollCall
 	waking    waking
 	lags      lags
+	permits   steady.Permits
+	turns     step.FIFO[heldTurn] // oldest first
 	windows   map[windowKey]*gate
-	lane      laneLink
+	lanes     lanes
 	rescues   rescues
 	originals originals
 	inboxes   inboxes
@@ -157,7 +162,7 @@ type Pool struct {
 func New(config Config, clock *step.Clock, world World) *Pool {
 	p := &Pool{config: config, clock: clock, world: world, cache: config.Cache, view: config.Cache.NewView(), jobs: map[uint64]*job{}, windows: map[windowKey]*gate{}}
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
-	p.log = p.finisher.Log()
+	p.log, p.permits = p.finisher.Log(), steady.New()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.fetcher.OnReturn = p.unpark
 	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
@@ -166,7 +171,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.senders.byTag = map[uint64]*sender{}
 	p.inboxes.byTag = map[uint64]*stored{}
 	p.writes.byTag = map[uint64]*write{}
-	p.lane.init(config.Seed)
+	p.lanes.init(config.Seed)
 	return p
 }
 
@@ -185,12 +190,14 @@ func (p *Pool) Flush() time.Duration {
 		p.memory.Results.Expire(now)
 		p.retryParked()
 		p.watchLags()
+		p.expireTurns()
 		p.probeWaitingSenders()
-		p.watchLane()
+		p.watchLanes()
 		p.checkOnParticipants()
 		p.tellBacklog()
 	}
 	due := p.releaseParked()
+	p.releaseBraked()
 	p.emptyInboxes()
 	for p.runnable.Len() > 0 {
 		if j := p.runnable.Pop().job(); j != nil {
@@ -201,7 +208,7 @@ func (p *Pool) Flush() time.Duration {
 	p.startRescues(now)
 	p.flushHandOvers()
 	p.askAboutCopies()
-	due = min(due, p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
+	due = min(p.nextRelease(due), p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
 	switch {
 	case p.runnable.Len() > 0:
 		return now

@@ -8,16 +8,12 @@ import (
 	"weft.dev/weft/internal/platform/window"
 )
 
-// A gate is one client's window at one resource, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
+// A gate is one flow's window, and the jobs that wait for it, as bytes. It lasts while it has work in flight.
 // While any job waits, there is work in flight, whose end will let that job go.
 type gate struct {
 	window.Window
 	key     windowKey
 	waiting fair.Queue[*job]
-
-	// A group's work ends in jumps. usedThen was in flight before the last.
-	landedAt time.Duration
-	usedThen int
 }
 
 // laneQueue counts jobs, from when they are prepared until the lane takes them out of its queue. Each of them holds a credit.
@@ -42,11 +38,11 @@ func (p *Pool) windowOf(key windowKey) *gate {
 	return w
 }
 
-// release takes work out of flight, and lets jobs go in its place. grant must put a job's work in flight.
-func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
+// release takes work out of flight, and lets jobs go in its place.
+func (p *Pool) release(w *gate, work int) {
 	for w.Release(work); w.waiting.Len() > 0 && w.HasRoom(); {
 		next := dequeue(&w.waiting)
-		grant(next, w)
+		p.grantCredit(next, w)
 		p.wake(next)
 	}
 	if w.Used() == 0 {
@@ -55,6 +51,9 @@ func (p *Pool) release(w *gate, work int, grant func(*job, *gate)) {
 }
 
 func (j *job) flowKey() windowKey {
+	if j.nature.isPaced {
+		return windowKey{resource: chainQueue, id: j.nature.flow}
+	}
 	return windowKey{laneQueue, j.client.id, cmp.Or(j.nature.lateFlow, j.nature.flow)}
 }
 
@@ -74,7 +73,9 @@ func (p *Pool) takeCredit(j *job) bool {
 func (p *Pool) grantCredit(j *job, w *gate) {
 	j.credit, j.creditedAt = w, p.clock.Now()
 	j.credits = p.creditsFor(j)
-	w.Take(j.credits)
+	if w.Take(j.credits); j.holdsTurn() {
+		p.turns.Push(heldTurn{j, j.creditedAt})
+	}
 }
 
 // creditsFor returns more than 1 for an expensive job, which keeps its credits for as long as the lane has it. What the lane has can't be
@@ -88,7 +89,11 @@ func (p *Pool) creditsFor(j *job) int {
 
 // awaitCredit follows a takeCredit that has failed.
 func (p *Pool) awaitCredit(j *job) {
-	p.enqueue(j, awaitingCredit, &p.windows[j.flowKey()].waiting, 0)
+	key, flow := j.flowKey(), uint64(0)
+	if key.resource == chainQueue { // which has no window of its own for a late flow
+		flow = j.nature.lateFlow
+	}
+	p.enqueue(j, awaitingCredit, &p.windows[key].waiting, flow)
 }
 
 // taken acts on a protocol.Taken.
@@ -96,7 +101,7 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 	if j.credits > 1 && j.sender.isNext(j) { // or else the nonce that it waits for may need those credits
 		return
 	}
-	if j.credit != nil && waited > 0 {
+	if j.credit != nil && waited > 0 && !j.holdsTurn() {
 		j.credit.Adjust(1, waited, p.clock.Now()-j.creditedAt)
 	}
 	p.returnCredit(j)
@@ -106,6 +111,6 @@ func (p *Pool) taken(j *job, waited time.Duration) {
 func (p *Pool) returnCredit(j *job) {
 	if w := j.credit; w != nil {
 		j.credit = nil
-		p.release(w, j.credits, p.grantCredit)
+		p.release(w, j.credits)
 	}
 }

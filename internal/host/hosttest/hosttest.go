@@ -22,6 +22,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/submit"
 	"weft.dev/weft/internal/history"
@@ -35,6 +37,7 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/internal/sequencer/mover"
 )
@@ -50,10 +53,11 @@ type Rig struct {
 	Operator *peers.Network
 	Counters []entry.Key // by the group that has it at first
 
-	t     *testing.T
-	envs  map[string]*node.Env
-	rest  func()
-	apart map[entry.Group]bool // see KeepApart
+	t            *testing.T
+	envs         map[string]*node.Env
+	rest         func()
+	apart        map[entry.Group]bool // see KeepApart
+	miscomputing sync.Map             // of hosts' names
 
 	mu      sync.Mutex
 	last    entry.Position
@@ -109,8 +113,18 @@ func NewWithHistories(t *testing.T, groups, historyNodes, retentionSeconds int) 
 }
 
 func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
+	return startShape(t, runSequencer, cluster.Shape{Groups: groups + empty, History: historyNodes}, groups, retentionSeconds, store, edits...)
+}
+
+// NewWithRelay is New with a relay besides the sequencer's.
+func NewWithRelay(t *testing.T, groups, retentionSeconds int) *Rig {
+	return startShape(t, sequencer.Run, cluster.Shape{Groups: groups, Relays: 1}, groups, retentionSeconds, "")
+}
+
+func startShape(t *testing.T, runSequencer node.Role, shape cluster.Shape, groups, retentionSeconds int, store string, edits ...func(*cluster.File)) *Rig {
 	t.Parallel()
-	c := nodetest.New(t, cluster.Shape{Gateways: 1, Groups: groups + empty, Replicas: 3, History: historyNodes})
+	shape.Gateways, shape.Replicas = 1, 3
+	c := nodetest.New(t, shape)
 	c.File.Groups, c.File.RetentionSeconds, c.File.History.Store = groups, retentionSeconds, store
 	c.File.AbsentHostMiB = new(uint32) // so that a test can leave a host behind the log in seconds
 	for _, edit := range edits {
@@ -123,9 +137,10 @@ func start(t *testing.T, runSequencer node.Role, groups, empty, historyNodes, re
 			c.File.Genesis[address] = cluster.Account{Code: counter, Nonce: 1}
 		}
 	}
-	for _, env := range c.StartAll(cluster.Sequencer, runSequencer) {
+	for _, env := range c.StartAll(cluster.Sequencer, remote.WithReruns(runSequencer)) {
 		r.envs[env.Self.Name] = env
 	}
+	c.StartAll(cluster.Relay, relay.Run)
 	for _, env := range c.StartAll(cluster.History, history.Run) {
 		r.envs[env.Self.Name] = env
 	}
@@ -262,7 +277,23 @@ func (r *Rig) Senders() []common.Address {
 }
 
 // StartHost starts a host on the disk that it has.
-func (r *Rig) StartHost(name string) { r.startAs(name, host.Run) }
+func (r *Rig) StartHost(name string) { r.startAs(name, r.hostRole(name)) }
+
+// Miscompute has a host's runs leave too much in a counter, from now until mend is called, and through restarts.
+func (r *Rig) Miscompute(name string) (mend func()) {
+	r.miscomputing.Store(name, true)
+	return func() { r.miscomputing.Delete(name) }
+}
+
+func (r *Rig) hostRole(name string) node.Role {
+	spoil := func(_ *entry.Entry, result *evm.Result) {
+		_, isWrong := r.miscomputing.Load(name)
+		if i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.After != a.Before && a.Key.Kind == entry.Storage }); isWrong && i >= 0 {
+			result.Accesses[i].After[0] = 0xba
+		}
+	}
+	return remote.WithReruns(func(ctx context.Context, env *node.Env) error { return host.RunMiscomputing(ctx, env, spoil) })
+}
 
 // startAs runs a role once its node knows the log's name, as the program does.
 func (r *Rig) startAs(name string, role func(context.Context, *node.Env) error) {
@@ -338,7 +369,7 @@ func (r *Rig) Outlast() {
 		return rpc.CodeOf(err) == rpc.Pruned
 	})
 	r.Stop(relay.Name)
-	r.envs[relay.Name] = r.Start(relay.Name, sequencer.Run)
+	r.envs[relay.Name] = r.Start(relay.Name, remote.WithReruns(sequencer.Run))
 }
 
 // Rest ends the load, and the questions to the hosts.

@@ -101,16 +101,14 @@ const (
 	over // it has ended, was turned down, or was withdrawn
 )
 
-// An attempt is a job's prediction or, on the short path, its gateway's.
+// An attempt is a job's prediction.
 type attempt struct {
 	loop        int // its lane's index, which any goroutine may read
 	job         *job
 	number      uint64         // grows along the chain
 	position    entry.Position // once it is placed
 	phase       phase
-	isShort     bool          // it has no uses, and its run says only what it needs of its block
-	hidesWrites bool          // it is short, or all its writes have been loose
-	fitsLater   bool          // see seconds
+	hidesWrites bool          // all its writes have been loose
 	isStale     bool          // it is in chain.stale
 	run         *predict.Run  // without its accesses
 	claims      entry.Claims  // while it is unsent: without their cells' witnesses
@@ -176,7 +174,7 @@ func (l *Lane) extendChain(j *job, p *prediction, aim time.Duration, mayGuess bo
 func (l *Lane) newAttempt(j *job, aim time.Duration) *attempt {
 	c := &l.chain
 	c.numbered++
-	return &attempt{loop: l.index, job: j, number: c.numbered, aim: aim, previous: j.previous()}
+	return &attempt{loop: int(l.seat.Loop), job: j, number: c.numbered, aim: aim, previous: j.previous()}
 }
 
 // link makes an attempt its job's, and lets the sender's next nonce follow it.
@@ -189,7 +187,7 @@ func (l *Lane) link(a *attempt) {
 	j.sender.unfinished++
 	j.sender.movedAt = l.clock.Now()
 	l.chain.unfinished++
-	j.countAttempts(l.index, 1, l.clock.Now())
+	l.seat.countAttempts(j.family, 1)
 	l.wake(j.sender.at(j.Tx.Nonce + 1))
 }
 
@@ -237,7 +235,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 
 	c, now := &l.chain, l.clock.Now()
 	a.run, a.claims, a.inputs, a.predictedAt = run, p.claims, p.inputs, now
-	run.Result.Accesses, a.fitsLater = nil, p.fit == fitsLater
+	run.Result.Accesses = nil
 	l.setFetches(a, fetches)
 	for i := 0; p.offeredAsOf < l.log.Renew && i < len(p.uses); i++ {
 		p.uses[i].isOffered = false
@@ -346,7 +344,8 @@ func (l *Lane) giveBackForGroup(j *job, address common.Address) {
 	}
 	l.giveBack(j, protocol.GroupAbsent, nil)
 	returned := j.gateway.report.Returned
-	returned[len(returned)-1].Absent = address
+	last := &returned[len(returned)-1]
+	last.Absent, last.HearsNoHost = address, l.fetcher.HearsNoHost()
 }
 
 // loadPages has a page fetched of each contract in which a job still meets new slots after several rounds.
@@ -367,6 +366,11 @@ func (l *Lane) awaitCode(j *job, code protocol.CodeRef) {
 	f, isLate := l.fetcher.WantCodeSoon(code)
 	if f != nil {
 		fetches = append(fetches, f)
+		l.clock.After(l.log.Overdue(), func() { // only witnesses show whether the lane hears any host
+			if !f.Over {
+				l.fetcher.CheckOn(code.Address)
+			}
+		})
 	}
 	if _, down := l.fetcher.Absent(code.Address); isLate || down && fetches != nil {
 		l.giveBackForGroup(j, code.Address)
@@ -478,17 +482,15 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	if a.fitsLater {
-		l.seconds.add(j.Offer, a.run.Env.Time)
-	}
-	var s *finish.Attempt
-	if a.isShort {
-		s = &j.short.Attempt
-	} else {
-		s = &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
-		s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	s := &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
+	s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	if j.isSteady && a.hidesWrites { // they will have changed, so a run on them would be wasted
+		s.Inputs = nil
 	}
 	s.Owner, s.Vouchers, a.claims = a, a.vouchers(), nil
+	if j.hasHelp {
+		s.Helper = j.gateway.name
+	}
 	s.Time, s.Ancestry = a.run.Block()
 	s.Overwritten, l.chain.overwritten = l.chain.overwritten, nil
 	s.AnyBlock, s.NotBefore = j.wasFreed && !j.Exact, a.run.NotBefore
@@ -550,7 +552,7 @@ func (l *Lane) remove(a *attempt) {
 	s := a.job.sender
 	a.uses, a.previous, a.follower, a.after, a.submitted, a.job.attempt = nil, nil, nil, nil, nil, nil
 	l.chain.unfinished--
-	a.job.countAttempts(l.index, -1, l.clock.Now())
+	l.seat.countAttempts(a.job.family, -1)
 	s.unfinished--
 	if blocked := s.blocked; blocked != nil {
 		s.blocked = nil

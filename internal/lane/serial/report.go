@@ -50,13 +50,7 @@ func (l *Lane) returnCredit(j *job) {
 // would only give them more. And it is no less than its gateway's work in its flow: the queue is by age, so an old job does not wait for that.
 func (l *Lane) waitOf(j *job) time.Duration {
 	c := j.client
-	if j.backlog == &l.short.queue && !l.short.isBacklogged { // its whole queue leaves in this step
-		return max(l.clock.Now()-j.queuedAt, time.Microsecond)
-	}
 	cost, inFlow := c.cost, l.queue.LenOf(c.id, j.Flow)
-	if j.short != nil {
-		cost, inFlow = j.cost, 0
-	}
 	ofClient := time.Duration(c.queued) * cost
 	if j.backlog != nil {
 		inFlow += j.backlog.LenOf(c.id, j.Flow)
@@ -70,7 +64,7 @@ func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 // reportTo returns the next report to a gateway, and has it sent within a time.
 func (l *Lane) reportTo(g *gateway, within time.Duration) *protocol.ReportRequest {
 	if g.report == nil {
-		g.report, g.due = new(protocol.ReportRequest), step.Never
+		g.report, g.due = &protocol.ReportRequest{Lane: l.config.Name}, step.Never
 		g.report.Finished = slices.Grow(g.report.Finished, g.finished)
 	}
 	g.due = min(g.due, l.clock.Now()+within)

@@ -45,8 +45,6 @@ var (
 	Stock = rpc.Define[StockRequest, StockReply](70, "Stock", host, operator)
 	// Scrub has a host read its whole store anew. It answers at once, and the caller repeats it with the last reply until that is Whole.
 	Scrub = rpc.Define[ScrubState, ScrubState](185, "Scrub", operator)
-	// Checked says how far a second node has confirmed the stored results after a position.
-	Checked = rpc.Define[StockRequest, CheckedReply](79, "Checked", host)
 )
 
 // A Want asks for a version of a key that is no older than After.
@@ -67,11 +65,12 @@ type WitnessReply struct {
 	Watermark entry.Position
 }
 
-// A ProgressReply has the positions up to which a host has begun the light and the heavy entries, but for those
-// that lack an input. It has entry.Forever if the host has all of the log, and no such entry waits for a core.
+// A ProgressReply has the positions up to which a host has run the light entries and begun the heavy ones, but for those
+// that lack an input. They are entry.Forever if it has no work, and knows of no more of the log than it has.
+// A replica that takes its runner's results repeats what the runner has last said.
 type ProgressReply struct {
 	Light, Heavy entry.Position
-	Taken        entry.Position // up to here it has the log. 0 says nothing
+	Taken        entry.Position // up to here it has the log, or as much as it has taken of the results that it was offered
 	// The positions move in jumps, which may be seconds apart on a swamped host. These say how long ago a run of each kind ended, or are 0 if none has.
 	LightAgoMs, HeavyAgoMs int64
 }
@@ -249,6 +248,8 @@ type OutcomesReply struct {
 	Reached Proof          // covers the results, if their source knows of one
 	// Packed has the results as a store keeps them, without their code. Package host/store has its layout.
 	Packed []byte
+
+	Unchecked bool `msg:",omitempty"` // as in StockReply
 }
 
 // A ScanRequest asks for the keys from Start on, ordered by address, kind and slot.
@@ -302,11 +303,6 @@ type StockRequest struct {
 	At entry.Position
 }
 
-// A CheckedReply names the end of a stretch of confirmed results.
-type CheckedReply struct {
-	Through entry.Position
-}
-
 // A StockReply says what a replica could give to another.
 type StockReply struct {
 	Oldest, Stored entry.Position
@@ -315,6 +311,8 @@ type StockReply struct {
 	Disputed       bool // its replicas disagree, and none has a majority
 	Stranded       bool // the log no longer reaches back to Stored
 	Damaged        bool // so it gives no snapshot
+	Unchecked      bool // some of its results may rest on one run
+	Abstains       bool // it has copied such results, so Tally may only repeat another host's
 
 	At    entry.Position // as asked, but within Oldest and Stored
 	Tally Tally
@@ -344,11 +342,11 @@ func SumOf(r *Record, payer uint16, digest uint64) uint64 {
 }
 
 // IsInLog reports whether the sum is that of an element of a batch's Entries, and of its settlement, which may be nil.
-// It never is if the settlement tells of no run by its source, or if the entry has moves, which no digest covers.
+// It never is unless the settlement IsAgreed. Nor is it if the entry has moves, which no digest covers.
 func (s ResultSum) IsInLog(b *entry.PackedBatch, i int, settlement entry.PackedSettlement) bool {
 	e := b.Entries[i]
 	note, err := settlement.UnpackNote()
-	if err != nil || note.Digest == 0 || note.Answerer != 0 || e.HasMoves() {
+	if err != nil || !note.IsAgreed() || e.HasMoves() {
 		return false
 	}
 	record := Record{Position: e.Position(), Block: b.Header.Block, BlockHash: b.Header.Ancestry.Hash(), Time: b.Header.Time, Hash: e.Hash()}

@@ -1669,6 +1669,226 @@ func (z Bucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Call) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Family))
+	o = msgp.AppendUint32(o, z.Sender)
+	o = msgp.AppendUint16(o, z.Load)
+	o = msgp.AppendUint16(o, z.Keys)
+	o = msgp.AppendBool(o, z.IsLight)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Call) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		z.Family = Family(zb0002)
+	}
+	z.Sender, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
+	z.Keys, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsLight")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Call) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Census) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendString(o, z.Lane)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loops)))
+	for za0001 := range z.Loops {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt32(o, z.Loops[za0001].Strain)
+		o = msgp.AppendUint64(o, z.Loops[za0001].Division)
+		o = msgp.AppendInt32(o, z.Loops[za0001].Leaving)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
+	for za0002 := range z.Calls {
+		o, err = z.Calls[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0003 := range z.Keys {
+		o = msgp.AppendUint64(o, z.Keys[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loose)))
+	for za0004 := range z.Loose {
+		o = msgp.AppendUint32(o, z.Loose[za0004])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Census) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Lane, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loops")
+		return
+	}
+	if cap(z.Loops) >= int(zb0002) {
+		z.Loops = (z.Loops)[:zb0002]
+	} else {
+		z.Loops = make([]LoopReport, zb0002)
+	}
+	for za0001 := range z.Loops {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Loops[za0001].Strain, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Strain")
+			return
+		}
+		z.Loops[za0001].Division, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Division")
+			return
+		}
+		z.Loops[za0001].Leaving, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loops", za0001, "Leaving")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Calls")
+		return
+	}
+	if cap(z.Calls) >= int(zb0004) {
+		z.Calls = (z.Calls)[:zb0004]
+	} else {
+		z.Calls = make([]Call, zb0004)
+	}
+	for za0002 := range z.Calls {
+		bts, err = z.Calls[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls", za0002)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0005) {
+		z.Keys = (z.Keys)[:zb0005]
+	} else {
+		z.Keys = make([]uint64, zb0005)
+	}
+	for za0003 := range z.Keys {
+		z.Keys[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0003)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loose")
+		return
+	}
+	if cap(z.Loose) >= int(zb0006) {
+		z.Loose = (z.Loose)[:zb0006]
+	} else {
+		z.Loose = make([]uint32, zb0006)
+	}
+	for za0004 := range z.Loose {
+		z.Loose[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose", za0004)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Census) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.ArrayHeaderSize + (len(z.Loops) * (25 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Calls {
+		s += z.Calls[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Loose) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -1811,62 +2031,6 @@ func (z *ChangeRequest) Msgsize() (s int) {
 		s += z.Known.Msgsize()
 	}
 	s += 16 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z CheckedReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Through"
-	o = append(o, 0x81, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CheckedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Through":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Through")
-					return
-				}
-				z.Through = entry.Position(zb0002)
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CheckedReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size
 	return
 }
 
@@ -3184,6 +3348,34 @@ func (z CursorRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Detail) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Detail) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Detail(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Detail) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DetourReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -3591,6 +3783,97 @@ func (z *DisclosuresRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DisclosuresRequest) Msgsize() (s int) {
 	s = 1 + 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Division) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0001 := range z.Lanes {
+		o = msgp.AppendString(o, z.Lanes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shares)))
+	for za0002 := range z.Shares {
+		o, err = z.Shares[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Division) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lanes")
+		return
+	}
+	if cap(z.Lanes) >= int(zb0002) {
+		z.Lanes = (z.Lanes)[:zb0002]
+	} else {
+		z.Lanes = make([]string, zb0002)
+	}
+	for za0001 := range z.Lanes {
+		z.Lanes[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shares")
+		return
+	}
+	if cap(z.Shares) >= int(zb0003) {
+		z.Shares = (z.Shares)[:zb0003]
+	} else {
+		z.Shares = make([]LaneShare, zb0003)
+	}
+	for za0002 := range z.Shares {
+		bts, err = z.Shares[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Division) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Lanes {
+		s += msgp.StringPrefixSize + len(z.Lanes[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Shares {
+		s += z.Shares[za0002].Msgsize()
+	}
 	return
 }
 
@@ -4052,6 +4335,34 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
 	s = 1 + 7 + z.Record.Msgsize() + 6 + msgp.Uint32Size + 4 + z.Log.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Family) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Family) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Family(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Family) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 
@@ -5016,8 +5327,8 @@ func (z *FindRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finished) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
@@ -5034,6 +5345,7 @@ func (z *Finished) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.Voids)
+	o = msgp.AppendBool(o, z.IsSteady)
 	o = msgp.AppendUint32(o, z.QueueMicros)
 	o = msgp.AppendUint32(o, z.HoldMicros)
 	o = msgp.AppendUint32(o, z.OrderMicros)
@@ -5049,8 +5361,8 @@ func (z *Finished) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5082,6 +5394,11 @@ func (z *Finished) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Voids, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	z.IsSteady, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsSteady")
 		return
 	}
 	z.QueueMicros, bts, err = msgp.ReadUint32Bytes(bts)
@@ -5116,7 +5433,7 @@ func (z *Finished) Msgsize() (s int) {
 	} else {
 		s += z.Outcome.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -6087,8 +6404,8 @@ func (z *FollowFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -6099,18 +6416,14 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unsettled {
 		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncompared)))
-	for za0002 := range z.Uncompared {
-		o = msgp.AppendUint64(o, uint64(z.Uncompared[za0002]))
-	}
 	o = msgp.AppendBool(o, z.WantKnown)
 	o = msgp.AppendUint64(o, uint64(z.Through))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Told)))
-	for za0003 := range z.Told {
+	for za0002 := range z.Told {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Told[za0003].Position))
-		o = msgp.AppendUint64(o, z.Told[za0003].Sum)
+		o = msgp.AppendUint64(o, uint64(z.Told[za0002].Position))
+		o = msgp.AppendUint64(o, z.Told[za0002].Sum)
 	}
 	o, err = z.Vouched.MarshalMsg(o)
 	if err != nil {
@@ -6128,8 +6441,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -6200,76 +6513,54 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Unsettled[za0001] = entry.Position(zb0007)
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Uncompared")
-		return
-	}
-	if cap(z.Uncompared) >= int(zb0008) {
-		z.Uncompared = (z.Uncompared)[:zb0008]
-	} else {
-		z.Uncompared = make([]entry.Position, zb0008)
-	}
-	for za0002 := range z.Uncompared {
-		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Uncompared", za0002)
-				return
-			}
-			z.Uncompared[za0002] = entry.Position(zb0009)
-		}
-	}
 	z.WantKnown, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WantKnown")
 		return
 	}
 	{
-		var zb0010 uint64
-		zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Through")
 			return
 		}
-		z.Through = entry.Position(zb0010)
+		z.Through = entry.Position(zb0008)
 	}
-	var zb0011 uint32
-	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Told")
 		return
 	}
-	if cap(z.Told) >= int(zb0011) {
-		z.Told = (z.Told)[:zb0011]
+	if cap(z.Told) >= int(zb0009) {
+		z.Told = (z.Told)[:zb0009]
 	} else {
-		z.Told = make([]ResultSum, zb0011)
+		z.Told = make([]ResultSum, zb0009)
 	}
-	for za0003 := range z.Told {
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0002 := range z.Told {
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Told", za0003)
+			err = msgp.WrapError(err, "Told", za0002)
 			return
 		}
-		if zb0012 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		{
-			var zb0013 uint64
-			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Told", za0003, "Position")
+				err = msgp.WrapError(err, "Told", za0002, "Position")
 				return
 			}
-			z.Told[za0003].Position = entry.Position(zb0013)
+			z.Told[za0002].Position = entry.Position(zb0011)
 		}
-		z.Told[za0003].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Told[za0002].Sum, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Told", za0003, "Sum")
+			err = msgp.WrapError(err, "Told", za0002, "Sum")
 			return
 		}
 	}
@@ -6284,7 +6575,165 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Uncompared) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Forerun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendUint64(o, z.Sum)
+	o = msgp.AppendBytes(o, []byte(z.Inputs))
+	o = msgp.AppendBytes(o, []byte(z.Outcome))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Forerun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		z.State = RunState(zb0002)
+	}
+	z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sum")
+		return
+	}
+	{
+		var zb0003 []byte
+		zb0003, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Inputs))
+		if err != nil {
+			err = msgp.WrapError(err, "Inputs")
+			return
+		}
+		z.Inputs = entry.RunInputs(zb0003)
+	}
+	{
+		var zb0004 []byte
+		zb0004, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Outcome))
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+		z.Outcome = entry.RunOutcome(zb0004)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Forerun) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len([]byte(z.Inputs)) + msgp.BytesPrefixSize + len([]byte(z.Outcome))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForerunnerHealth) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Read"
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x61, 0x64)
+	o = msgp.AppendUint64(o, uint64(z.Read))
+	// string "Ran"
+	o = append(o, 0xa3, 0x52, 0x61, 0x6e)
+	o = msgp.AppendUint64(o, z.Ran)
+	// string "Skipped"
+	o = append(o, 0xa7, 0x53, 0x6b, 0x69, 0x70, 0x70, 0x65, 0x64)
+	o = msgp.AppendUint64(o, z.Skipped)
+	// string "Late"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.Late)
+	// string "Differences"
+	o = append(o, 0xab, 0x44, 0x69, 0x66, 0x66, 0x65, 0x72, 0x65, 0x6e, 0x63, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Differences)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForerunnerHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Read":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Read")
+					return
+				}
+				z.Read = entry.Position(zb0002)
+			}
+		case "Ran":
+			z.Ran, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ran")
+				return
+			}
+		case "Skipped":
+			z.Skipped, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Skipped")
+				return
+			}
+		case "Late":
+			z.Late, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Late")
+				return
+			}
+		case "Differences":
+			z.Differences, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Differences")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForerunnerHealth) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.Uint64Size
 	return
 }
 
@@ -6760,6 +7209,10 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.Forerunner == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
 	if z.Life == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
@@ -6897,16 +7350,6 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Largest[za0005].Bytes)
 		}
-		// string "Objections"
-		o = append(o, 0xaa, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Objections)))
-		for za0007 := range z.Objections {
-			o, err = z.Objections[za0007].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Objections", za0007)
-				return
-			}
-		}
 		// string "Lane"
 		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
 		if z.Lane == nil {
@@ -6916,6 +7359,19 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Lane")
 				return
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Forerunner"
+			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
+			if z.Forerunner == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Forerunner.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
@@ -6932,14 +7388,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waits"
 		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-		for za0008 := range z.Waits {
+		for za0007 := range z.Waits {
 			// map header, size 2
 			// string "UpToMs"
 			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-			o = msgp.AppendFloat64(o, z.Waits[za0008].UpToMs)
+			o = msgp.AppendFloat64(o, z.Waits[za0007].UpToMs)
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendUint64(o, z.Waits[za0008].Count)
+			o = msgp.AppendUint64(o, z.Waits[za0007].Count)
 		}
 		// string "InFlight"
 		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -6947,9 +7403,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "States"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-		for za0009, za0010 := range z.States {
-			o = msgp.AppendString(o, za0009)
-			o = msgp.AppendInt(o, za0010)
+		for za0008, za0009 := range z.States {
+			o = msgp.AppendString(o, za0008)
+			o = msgp.AppendInt(o, za0009)
 		}
 		// string "Backlog"
 		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -6957,21 +7413,21 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waiting"
 		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-		for za0011 := range z.Waiting {
+		for za0010 := range z.Waiting {
 			// map header, size 2
 			// string "Group"
 			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-			o = msgp.AppendUint16(o, uint16(z.Waiting[za0011].Group))
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0010].Group))
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendInt(o, z.Waiting[za0011].Count)
+			o = msgp.AppendInt(o, z.Waiting[za0010].Count)
 		}
 		// string "HeldUp"
 		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-		for za0012, za0013 := range z.HeldUp {
-			o = msgp.AppendString(o, za0012)
-			o = msgp.AppendInt(o, za0013)
+		for za0011, za0012 := range z.HeldUp {
+			o = msgp.AppendString(o, za0011)
+			o = msgp.AppendInt(o, za0012)
 		}
 	}
 	return
@@ -7265,25 +7721,6 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Objections":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objections")
-				return
-			}
-			if cap(z.Objections) >= int(zb0009) {
-				z.Objections = (z.Objections)[:zb0009]
-			} else {
-				z.Objections = make([]Objection, zb0009)
-			}
-			for za0007 := range z.Objections {
-				bts, err = z.Objections[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Objections", za0007)
-					return
-				}
-			}
 		case "Lane":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -7298,6 +7735,23 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lane")
+					return
+				}
+			}
+		case "Forerunner":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Forerunner = nil
+			} else {
+				if z.Forerunner == nil {
+					z.Forerunner = new(ForerunnerHealth)
+				}
+				bts, err = z.Forerunner.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunner")
 					return
 				}
 			}
@@ -7320,48 +7774,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0010) {
-				z.Waits = (z.Waits)[:zb0010]
+			if cap(z.Waits) >= int(zb0009) {
+				z.Waits = (z.Waits)[:zb0009]
 			} else {
-				z.Waits = make([]Bucket, zb0010)
+				z.Waits = make([]Bucket, zb0009)
 			}
-			for za0008 := range z.Waits {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Waits {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0008)
+					err = msgp.WrapError(err, "Waits", za0007)
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0008)
+						err = msgp.WrapError(err, "Waits", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0008].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0007].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0007, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0008].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0007].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008, "Count")
+							err = msgp.WrapError(err, "Waits", za0007, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0008)
+							err = msgp.WrapError(err, "Waits", za0007)
 							return
 						}
 					}
@@ -7374,32 +7828,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0012)
+				z.States = make(map[string]int, zb0011)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0012 > 0 {
-				var za0010 int
-				zb0012--
-				var za0009 string
-				za0009, bts, err = msgp.ReadStringBytes(bts)
+			for zb0011 > 0 {
+				var za0009 int
+				zb0011--
+				var za0008 string
+				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0010, bts, err = msgp.ReadIntBytes(bts)
+				za0009, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0009)
+					err = msgp.WrapError(err, "States", za0008)
 					return
 				}
-				z.States[za0009] = za0010
+				z.States[za0008] = za0009
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -7408,84 +7862,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0013) {
-				z.Waiting = (z.Waiting)[:zb0013]
+			if cap(z.Waiting) >= int(zb0012) {
+				z.Waiting = (z.Waiting)[:zb0012]
 			} else {
-				z.Waiting = make([]GroupCount, zb0013)
+				z.Waiting = make([]GroupCount, zb0012)
 			}
-			for za0011 := range z.Waiting {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0010 := range z.Waiting {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0011)
+					err = msgp.WrapError(err, "Waiting", za0010)
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0011)
+						err = msgp.WrapError(err, "Waiting", za0010)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0015 uint16
-							zb0015, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0014 uint16
+							zb0014, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0011, "Group")
+								err = msgp.WrapError(err, "Waiting", za0010, "Group")
 								return
 							}
-							z.Waiting[za0011].Group = entry.Group(zb0015)
+							z.Waiting[za0010].Group = entry.Group(zb0014)
 						}
 					case "Count":
-						z.Waiting[za0011].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0011, "Count")
+							err = msgp.WrapError(err, "Waiting", za0010, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0011)
+							err = msgp.WrapError(err, "Waiting", za0010)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0016)
+				z.HeldUp = make(map[string]int, zb0015)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0016 > 0 {
-				var za0013 int
-				zb0016--
-				var za0012 string
-				za0012, bts, err = msgp.ReadStringBytes(bts)
+			for zb0015 > 0 {
+				var za0012 int
+				zb0015--
+				var za0011 string
+				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0013, bts, err = msgp.ReadIntBytes(bts)
+				za0012, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0012)
+					err = msgp.WrapError(err, "HeldUp", za0011)
 					return
 				}
-				z.HeldUp[za0012] = za0013
+				z.HeldUp[za0011] = za0012
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -7529,28 +7983,30 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize
-	for za0007 := range z.Objections {
-		s += z.Objections[za0007].Msgsize()
-	}
-	s += 5
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 5
 	if z.Lane == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Lane.Msgsize()
 	}
+	s += 11
+	if z.Forerunner == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Forerunner.Msgsize()
+	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0009, za0010 := range z.States {
-			_ = za0010
-			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
+		for za0008, za0009 := range z.States {
+			_ = za0009
+			s += msgp.StringPrefixSize + len(za0008) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0012, za0013 := range z.HeldUp {
-			_ = za0013
-			s += msgp.StringPrefixSize + len(za0012) + msgp.IntSize
+		for za0011, za0012 := range z.HeldUp {
+			_ = za0012
+			s += msgp.StringPrefixSize + len(za0011) + msgp.IntSize
 		}
 	}
 	return
@@ -8347,13 +8803,16 @@ func (z Lane) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Named"
-	o = append(o, 0x87, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x64)
+	o = append(o, 0x88, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Named)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
 	o = msgp.AppendUint64(o, z.Term)
+	// string "Families"
+	o = append(o, 0xa8, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x69, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.Families)
 	// string "BusyPermille"
 	o = append(o, 0xac, 0x42, 0x75, 0x73, 0x79, 0x50, 0x65, 0x72, 0x6d, 0x69, 0x6c, 0x6c, 0x65)
 	o = msgp.AppendInt(o, z.BusyPermille)
@@ -8402,6 +8861,12 @@ func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Term")
 				return
 			}
+		case "Families":
+			z.Families, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Families")
+				return
+			}
 		case "BusyPermille":
 			z.BusyPermille, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -8446,7 +8911,83 @@ func (z *LaneHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneHealth) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
+	s = 1 + 6 + msgp.BoolSize + 5 + msgp.Uint64Size + 9 + msgp.IntSize + 13 + msgp.IntSize + 7 + msgp.IntSize + 9 + msgp.IntSize + 11 + msgp.IntSize + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LaneShare) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, uint32(z.Family))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Seat.Node)
+	o = msgp.AppendUint8(o, z.Seat.Loop)
+	o = msgp.AppendBool(o, z.IsLight)
+	o = msgp.AppendBool(o, z.IsMoving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaneShare) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Family")
+			return
+		}
+		z.Family = Family(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Seat.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Node")
+		return
+	}
+	z.Seat.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seat", "Loop")
+		return
+	}
+	z.IsLight, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsLight")
+		return
+	}
+	z.IsMoving, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsMoving")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaneShare) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.StringPrefixSize + len(z.Seat.Node) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -8931,34 +9472,6 @@ func (z *LedgerExport) Msgsize() (s int) {
 	for za0003 := range z.Moves {
 		s += z.Moves[za0003].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Lineage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Lineage(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Lineage) Msgsize() (s int) {
-	s = msgp.Uint64Size
 	return
 }
 
@@ -9714,6 +10227,54 @@ func (z *LogsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogsRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 7 + z.Filter.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LoopReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt32(o, z.Strain)
+	o = msgp.AppendUint64(o, z.Division)
+	o = msgp.AppendInt32(o, z.Leaving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LoopReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Strain, bts, err = msgp.ReadInt32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Strain")
+		return
+	}
+	z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Division")
+		return
+	}
+	z.Leaving, bts, err = msgp.ReadInt32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaving")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LoopReport) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size
 	return
 }
 
@@ -11014,9 +11575,9 @@ func (z Notary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Host"
-	o = append(o, 0x84, 0xa4, 0x48, 0x6f, 0x73, 0x74)
+	o = append(o, 0x86, 0xa4, 0x48, 0x6f, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Host)
 	// string "Suspect"
 	o = append(o, 0xa7, 0x53, 0x75, 0x73, 0x70, 0x65, 0x63, 0x74)
@@ -11027,6 +11588,15 @@ func (z *Objection) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "WrongRun"
 	o = append(o, 0xa8, 0x57, 0x72, 0x6f, 0x6e, 0x67, 0x52, 0x75, 0x6e)
 	o = msgp.AppendBool(o, z.WrongRun)
+	// string "Agreed"
+	o = append(o, 0xa6, 0x41, 0x67, 0x72, 0x65, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Agreed {
+		o = msgp.AppendString(o, z.Agreed[za0001])
+	}
+	// string "IsSettled"
+	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsSettled)
 	return
 }
 
@@ -11076,6 +11646,30 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WrongRun")
 				return
 			}
+		case "Agreed":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed")
+				return
+			}
+			if zb0003 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+				return
+			}
+			for za0001 := range z.Agreed {
+				z.Agreed[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0001)
+					return
+				}
+			}
+		case "IsSettled":
+			z.IsSettled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSettled")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11090,59 +11684,11 @@ func (z *Objection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Objection) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ObjectionReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Decided"
-	o = append(o, 0x81, 0xa7, 0x44, 0x65, 0x63, 0x69, 0x64, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Decided)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ObjectionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.StringPrefixSize + len(z.Suspect) + 9 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Agreed {
+		s += msgp.StringPrefixSize + len(z.Agreed[za0001])
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Decided":
-			z.Decided, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Decided")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ObjectionReply) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize
+	s += 10 + msgp.BoolSize
 	return
 }
 
@@ -11214,8 +11760,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -11230,6 +11776,10 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Skips.Calls)
+	o = msgp.AppendUint32(o, z.Skips.Voids)
 	o, err = z.Delegations.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Delegations")
@@ -11240,6 +11790,8 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Flow)
 	o = msgp.AppendInt64(o, z.AgeMicros)
 	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint8(o, z.Loop)
+	o = msgp.AppendUint64(o, z.Division)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.Insists)
@@ -11270,8 +11822,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 23 {
+		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11304,6 +11856,26 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Skips.Calls, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips", "Calls")
+		return
+	}
+	z.Skips.Voids, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Skips", "Voids")
+		return
+	}
 	bts, err = z.Delegations.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Delegations")
@@ -11334,19 +11906,29 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Term")
 		return
 	}
+	z.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loop")
+		return
+	}
+	z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Division")
+		return
+	}
 	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
 	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Replaces")
 			return
 		}
-		z.Replaces = entry.Position(zb0002)
+		z.Replaces = entry.Position(zb0003)
 	}
 	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -11378,14 +11960,14 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Admitted == nil {
 			z.Admitted = new(Addition)
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Admitted")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 			return
 		}
 		z.Admitted.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -11410,7 +11992,7 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
@@ -11810,33 +12392,51 @@ func (z *OrphansRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutcomesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Results"
-	o = append(o, 0x85, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
-	for za0001 := range z.Results {
-		o, err = z.Results[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Unchecked == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Results"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+		for za0001 := range z.Results {
+			o, err = z.Results[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0001)
+				return
+			}
+		}
+		// string "Through"
+		o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
+		o = msgp.AppendUint64(o, uint64(z.Through))
+		// string "Stored"
+		o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+		o = msgp.AppendUint64(o, uint64(z.Stored))
+		// string "Reached"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+		o, err = z.Reached.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Reached")
 			return
 		}
+		// string "Packed"
+		o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Packed)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Unchecked"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Unchecked)
+		}
 	}
-	// string "Through"
-	o = append(o, 0xa7, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	// string "Stored"
-	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
-	o = msgp.AppendUint64(o, uint64(z.Stored))
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	o, err = z.Reached.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Reached")
-		return
-	}
-	// string "Packed"
-	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Packed)
 	return
 }
 
@@ -11909,6 +12509,12 @@ func (z *OutcomesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Packed")
 				return
 			}
+		case "Unchecked":
+			z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11927,7 +12533,7 @@ func (z *OutcomesReply) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 7 + msgp.BytesPrefixSize + len(z.Packed)
+	s += 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 7 + msgp.BytesPrefixSize + len(z.Packed) + 10 + msgp.BoolSize
 	return
 }
 
@@ -15657,8 +16263,9 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Lane)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
 	for za0001 := range z.Taken {
 		// array header, size 2
@@ -15693,8 +16300,13 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Lane, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
 		return
 	}
 	var zb0002 uint32
@@ -15772,13 +16384,160 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReportRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Taken) * (19 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.ArrayHeaderSize + (len(z.Taken) * (19 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Finished {
 		s += z.Finished[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Returned {
 		s += z.Returned[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RerunReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
+	for za0002 := range z.Missing {
+		o = msgp.AppendBytes(o, (z.Missing[za0002])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Forerun, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Missing")
+		return
+	}
+	if cap(z.Missing) >= int(zb0003) {
+		z.Missing = (z.Missing)[:zb0003]
+	} else {
+		z.Missing = make([]common.Hash, zb0003)
+	}
+	for za0002 := range z.Missing {
+		bts, err = msgp.ReadExactBytes(bts, (z.Missing[za0002])[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Missing) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RerunRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wanted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
+	for za0001 := range z.Code {
+		o = msgp.AppendBytes(o, z.Code[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RerunRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Wanted.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Code")
+		return
+	}
+	if cap(z.Code) >= int(zb0002) {
+		z.Code = (z.Code)[:zb0002]
+	} else {
+		z.Code = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Code {
+		z.Code[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Code[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Code", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RerunRequest) Msgsize() (s int) {
+	s = 1 + z.Wanted.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Code {
+		s += msgp.BytesPrefixSize + len(z.Code[za0001])
 	}
 	return
 }
@@ -16262,8 +17021,8 @@ func (z ResultSum) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendUint8(o, uint8(z.Reason))
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
@@ -16281,6 +17040,7 @@ func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Needs.StateBytes)
 	o = msgp.AppendBool(o, z.Needs.Deploys)
 	o = msgp.AppendBytes(o, (z.Absent)[:])
+	o = msgp.AppendBool(o, z.HearsNoHost)
 	o = msgp.AppendUint8(o, z.Outlasted)
 	return
 }
@@ -16293,8 +17053,8 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -16368,6 +17128,11 @@ func (z *Returned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Absent")
 		return
 	}
+	z.HearsNoHost, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HearsNoHost")
+		return
+	}
 	z.Outlasted, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Outlasted")
@@ -16383,7 +17148,7 @@ func (z *Returned) Msgsize() (s int) {
 	for za0001 := range z.Code {
 		s += z.Code[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint8Size
+	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -17142,6 +17907,34 @@ func (z *RunRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RunState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RunState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RunState) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RunSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -17149,11 +17942,7 @@ func (z *RunSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Succeeded)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint32(o, z.Logs)
-	o, err = z.Extra.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Extra")
-		return
-	}
+	o = msgp.AppendUint64(o, z.Shape)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendBytes(o, z.Inputs)
@@ -17187,9 +17976,9 @@ func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Logs")
 		return
 	}
-	bts, err = z.Extra.UnmarshalMsg(bts)
+	z.Shape, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Extra")
+		err = msgp.WrapError(err, "Shape")
 		return
 	}
 	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
@@ -17213,7 +18002,155 @@ func (z *RunSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RunSummary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + z.Extra.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Inputs)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RunsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Read))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Forerun, zb0002)
+	}
+	for za0001 := range z.Runs {
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+		z.Read = entry.Position(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RunsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RunsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Wanted)))
+	for za0001 := range z.Wanted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.Wanted[za0001].Position))
+		o = msgp.AppendUint8(o, uint8(z.Wanted[za0001].Detail))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RunsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wanted")
+		return
+	}
+	if cap(z.Wanted) >= int(zb0002) {
+		z.Wanted = (z.Wanted)[:zb0002]
+	} else {
+		z.Wanted = make([]WantedRun, zb0002)
+	}
+	for za0001 := range z.Wanted {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wanted", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted", za0001, "Position")
+				return
+			}
+			z.Wanted[za0001].Position = entry.Position(zb0004)
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted", za0001, "Detail")
+				return
+			}
+			z.Wanted[za0001].Detail = Detail(zb0005)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RunsRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (17 + msgp.Uint64Size + msgp.Uint8Size))
 	return
 }
 
@@ -17655,6 +18592,48 @@ func (z *SealedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealedReply) Msgsize() (s int) {
 	s = 1 + 10 + msgp.BoolSize + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8 + msgp.BoolSize + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 10 + msgp.Uint64Size + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Seat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Node)
+	o = msgp.AppendUint8(o, z.Loop)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Node, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	z.Loop, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Loop")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Seat) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Node) + msgp.Uint8Size
 	return
 }
 
@@ -18681,6 +19660,48 @@ func (z *Silence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Skips) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Calls)
+	o = msgp.AppendUint32(o, z.Voids)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Skips) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Calls, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Calls")
+		return
+	}
+	z.Voids, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voids")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Skips) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Slot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -19520,9 +20541,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Oldest"
-	o = append(o, 0x89, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8b, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -19542,6 +20563,12 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
+	// string "Unchecked"
+	o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Unchecked)
+	// string "Abstains"
+	o = append(o, 0xa8, 0x41, 0x62, 0x73, 0x74, 0x61, 0x69, 0x6e, 0x73)
+	o = msgp.AppendBool(o, z.Abstains)
 	// string "At"
 	o = append(o, 0xa2, 0x41, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.At))
@@ -19628,6 +20655,18 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
+		case "Unchecked":
+			z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked")
+				return
+			}
+		case "Abstains":
+			z.Abstains, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Abstains")
+				return
+			}
 		case "At":
 			{
 				var zb0004 uint64
@@ -19693,7 +20732,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -19914,8 +20953,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.LaneOnly)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Code)))
@@ -20025,6 +21064,28 @@ func (z *SubmitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.WaitedMs)
 	o = msgp.AppendBytes(o, z.Packed)
 	o = msgp.AppendBool(o, z.IsCompressed)
+	o = msgp.AppendUint64(o, z.Division)
+	if z.Proposed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Proposed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proposed")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
+	for za0009 := range z.Passed {
+		o = msgp.AppendString(o, z.Passed[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recalled)))
+	for za0010 := range z.Recalled {
+		o, err = z.Recalled[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled", za0010)
+			return
+		}
+	}
 	return
 }
 
@@ -20370,6 +21431,75 @@ func (z *SubmitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Division, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Proposed = nil
+		} else {
+			if z.Proposed == nil {
+				z.Proposed = new(Division)
+			}
+			bts, err = z.Proposed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proposed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if cap(z.Passed) >= int(zb0012) {
+			z.Passed = (z.Passed)[:zb0012]
+		} else {
+			z.Passed = make([]string, zb0012)
+		}
+		for za0009 := range z.Passed {
+			z.Passed[za0009], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recalled")
+			return
+		}
+		if cap(z.Recalled) >= int(zb0013) {
+			z.Recalled = (z.Recalled)[:zb0013]
+		} else {
+			z.Recalled = make([]entry.Key, zb0013)
+		}
+		for za0010 := range z.Recalled {
+			bts, err = z.Recalled[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recalled", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20441,15 +21571,28 @@ func (z *SubmitFields) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Trust.Vouchers[za0008])
 		}
 	}
-	s += msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize
+	s += msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Packed) + msgp.BoolSize + msgp.Uint64Size
+	if z.Proposed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Proposed.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Passed {
+		s += msgp.StringPrefixSize + len(z.Passed[za0009])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Recalled {
+		s += z.Recalled[za0010].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Head.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Head")
@@ -20492,6 +21635,15 @@ func (z *SubmitReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Division == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Division.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+	}
 	return
 }
 
@@ -20503,8 +21655,8 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Head.UnmarshalMsg(bts)
@@ -20644,6 +21796,22 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Division = nil
+	} else {
+		if z.Division == nil {
+			z.Division = new(Division)
+		}
+		bts, err = z.Division.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Division")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -20665,6 +21833,11 @@ func (z *SubmitReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Cursor.Msgsize()
+	}
+	if z.Division == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Division.Msgsize()
 	}
 	return
 }
@@ -23386,6 +24559,56 @@ func (z *Want) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Want) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WantedRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendUint8(o, uint8(z.Detail))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WantedRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = entry.Position(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		z.Detail = Detail(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WantedRun) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

@@ -25,7 +25,7 @@ var (
 	// NotLeader it may yet be applied. Sending it again is always safe.
 	Submit = rpc.Define[SubmitRequest, SubmitReply](1, "Submit", gateway, lane).Batched()
 	// Latest returns a head that a quorum confirmed after the call arrived.
-	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, lane, history, operator)
+	Latest = rpc.Define[None, Head](2, "Latest", sequencer, relay, host, gateway, lane, forerunner, history, operator)
 	// Orphans lists attempts that have stayed unsettled, or void without a retry.
 	Orphans = rpc.Define[OrphansRequest, OrphansReply](3, "Orphans", gateway, operator)
 	// Nonces reads senders' nonces from a state that holds all that was saved before the call.
@@ -80,24 +80,30 @@ type SubmitRequest struct {
 	Packed []byte
 	// IsCompressed says that Packed is compressed for its way to the leader, which expands it again.
 	IsCompressed bool
+	Division     uint64      // the Version that the node has
+	Proposed     *Division   // by the named lane, with the Version that it is to replace
+	Passed       []string    // lanes that have failed this gateway, so that it uses its own in their place
+	Recalled     []entry.Key // whose writers are not to skip the lane for a moment. They are passed on in updates
 }
 
 // SubmitFields are those of a SubmitRequest, with their generated encoding.
 type SubmitFields SubmitRequest
 
-var submitTuple = packing.GrownTuple{Released: 15, Added: 3, Empty: "\x00\xc4\x00\xc2"}
+var submitTuple = packing.GrownTuple{Released: 15, Added: 7, Empty: "\x00\xc4\x00\xc2\x00\xc0\x90\x90"}
 
 // Msgsize implements msgp.Sizer.
 func (r *SubmitRequest) Msgsize() int { return (*SubmitFields)(r).Msgsize() }
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *SubmitRequest) MarshalMsg(b []byte) ([]byte, error) {
-	return submitTuple.Append(b, (*SubmitFields)(r), r.WaitedMs != 0 || len(r.Packed) > 0 || r.IsCompressed)
+	hasLaneNews := r.WaitedMs != 0 || r.Division != 0 || r.Proposed != nil || len(r.Passed)+len(r.Recalled) > 0
+	return submitTuple.Append(b, (*SubmitFields)(r), hasLaneNews || len(r.Packed) > 0 || r.IsCompressed)
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *SubmitRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	r.WaitedMs, r.Packed, r.IsCompressed = 0, nil, false
+	r.Division, r.Proposed, r.Passed, r.Recalled = 0, nil, nil, nil
 	return submitTuple.Read(b, (*SubmitFields)(r))
 }
 
@@ -167,7 +173,7 @@ func HasDelegated(value common.Hash) bool { return value[delegatedByte] != 0 }
 // NonceOf reverses NonceValue.
 func NonceOf(value common.Hash) uint64 { return binary.BigEndian.Uint64(value[common.HashLength-8:]) }
 
-// A Lane names the node that predicts the transactions of hot keys. No outcome depends on it.
+// A Lane names the node that predicts the transactions of hot keys, but for those that the Division gives to others. No outcome depends on it.
 type Lane struct {
 	Node string
 	Term uint64 // grows whenever another node is named
@@ -184,6 +190,7 @@ type SubmitReply struct {
 	Move       *MoveReply
 	Team       *TeamChanged
 	Cursor     *FilterCursor
+	Division   *Division // nil if the request has named the one in force
 }
 
 // A Status is the sequencer's answer to a submission.
@@ -390,9 +397,15 @@ func (r *SubmitRequest) Pieces() []*SubmitRequest {
 		p := pieceFor(key.Msgsize())
 		p.Reserved = append(p.Reserved, key)
 	}
+	for _, key := range r.Recalled {
+		p := pieceFor(key.Msgsize())
+		p.Recalled = append(p.Recalled, key)
+	}
 	for _, submission := range r.Submissions {
 		p := pieceFor(submission.Msgsize())
 		p.Submissions = append(p.Submissions, submission)
 	}
+	last := pieceFor(0)
+	last.Division, last.Proposed, last.Passed = r.Division, r.Proposed, r.Passed
 	return pieces
 }

@@ -62,9 +62,10 @@ type HealthReply struct {
 	// Hosts only.
 	StateBytes *uint64        // about what the present keys take on disk; nil until that has been measured
 	Largest    []ContractSize // as measured lately, largest first
-	Objections []Objection    // that the leader has not decided
 
 	Lane *LaneHealth // lanes, and gateways for their standby
+
+	Forerunner *ForerunnerHealth `msg:",omitempty"` // forerunners, and nodes that carry one
 
 	// Gateways only.
 	Life         uint64   `msg:",omitempty"` // drawn anew at each start
@@ -86,13 +87,23 @@ const HeldUpAfter = 5 * time.Second
 
 // A LaneHealth is a lane's account of its work.
 type LaneHealth struct {
-	Named        bool   // the sequencers have named it, so gateways send to it; otherwise it stands by
+	Named        bool   // the sequencers have named it, so it has all calls that the Division gives to no other
 	Term         uint64 // under which it was named
+	Families     int    // that the Division gives it, unless it is named. With none, it stands by
 	BusyPermille int    // how much of the recent time its loop has worked
 	Queued       int    // transactions that wait for their run
 	SetAside     int    // transactions that can't run yet, such as those with an early nonce
 	Unfinished   int    // transactions that have run, and have no final outcome yet
 	QueuedMs     int64  // the wait in its queue
+}
+
+// A ForerunnerHealth is a forerunner's account of its work since its process began.
+type ForerunnerHealth struct {
+	Read        entry.Position // the last that it has read
+	Ran         uint64         // entries
+	Skipped     uint64         // entries that it could not run
+	Late        uint64         // entries that were settled before their turn
+	Differences uint64         // settlements that have differed from its own runs
 }
 
 // Misplaced says how the node's addresses differ from those under which it is listed, or nothing. The second release does not tell.

@@ -11,8 +11,11 @@ import "time"
 
 // A Resource is a kind of thing that senders can overload. Sizes are in its own unit of work.
 type Resource struct {
-	Target       time.Duration // for the wait there
-	First, Least float64       // sizes of a window. Least is at least 1
+	Target time.Duration // for the wait there
+	// Gain, unless it is 0, is added to a window in each trip. Senders that measure the same wait then come to equal windows,
+	// and each of them lengthens that wait by twice so much work.
+	Gain         float64
+	First, Least float64 // sizes of a window. Least is at least 1
 }
 
 // A Window is one sender's at one resource. It is not safe for concurrent use.
@@ -34,9 +37,6 @@ func (w *Window) Used() int { return w.used }
 // HasRoom reports whether more work may be sent, however large that is.
 func (w *Window) HasRoom() bool { return w.used < int(w.size) }
 
-// IsHalfFull reports whether the window would be full if its work doubled.
-func (w *Window) IsHalfFull() bool { return 2*w.used >= int(w.size) }
-
 // Take puts work in flight.
 func (w *Window) Take(work int) { w.used += work }
 
@@ -57,15 +57,7 @@ func (w *Window) Adjust(work int, waited, trip time.Duration) {
 	case waited < r.Target/4:
 		w.size += float64(work)
 	default:
-		w.size = max(w.size+float64(work)*float64(r.Target-waited)/float64(2*max(trip, waited, r.Target)), r.Least)
+		perWork := float64(r.Target-waited)/float64(2*max(trip, waited, r.Target)) + r.Gain/max(w.size, r.Least)
+		w.size = max(w.size+float64(work)*perWork, r.Least)
 	}
 }
-
-// AdjustWithin is Adjust for a sender that knows the window to be right at no more than a size.
-func (w *Window) AdjustWithin(size float64, work int, waited, trip time.Duration) {
-	w.size = min(w.size, size)
-	w.Adjust(work, waited, trip)
-}
-
-// Reopen makes the window as wide as a new one at least, for when the waits that have narrowed it were an outage's.
-func (w *Window) Reopen() { w.size = max(w.size, w.resource.First) }

@@ -41,11 +41,11 @@ type Feed struct {
 
 // A page is a batch, with the hints that came in its requests.
 type page struct {
-	batch                *entry.PackedBatch
-	last                 entry.Position // the batch's
-	written              []written
-	misleading, reserved []entry.Key
-	bytes                int
+	batch                          *entry.PackedBatch
+	last                           entry.Position // the batch's
+	written                        []written
+	misleading, reserved, recalled []entry.Key
+	bytes                          int
 
 	results []result // for each of the batch's entries. They alone change, under the feed's lock
 	encoding
@@ -58,16 +58,15 @@ type written struct {
 }
 
 type result struct {
-	verdict          entry.Verdict // 0 until the entry is settled
-	delayed          bool          // see protocol.Output
-	finisher         *finisher     // or nil
-	told             bool          // a page has its outputs
-	outputs          []byte        // as its settlement in the log has them
-	gasUsed, receipt uint64        // likewise
+	verdict  entry.Verdict // 0 until the entry is settled
+	delayed  bool          // see protocol.Output
+	finisher *finisher     // or nil
+	told     bool          // a page has its outputs
+	outputs  []byte        // as its settlement in the log has them
 }
 
 // Add takes a record's requests, and the batch that the rules made of them. It keeps the batch, and nothing of the requests.
-func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch) (conflicts []Conflict) {
+func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch) {
 	p := &page{batch: batch, last: batch.Header.Last, results: make([]result, len(batch.Entries)), written: make([]written, 0, len(batch.Settled))}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -79,13 +78,12 @@ func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch)
 	for _, packed := range batch.Settled {
 		note, err := packed.UnpackNote()
 		if e, r := f.find(note.Position); r != nil && err == nil {
-			r.verdict, r.outputs, r.gasUsed, r.receipt = note.Verdict, note.Outputs, note.GasUsed, note.Receipt
+			r.verdict, r.outputs = note.Verdict, note.Outputs
 			p.tell(e, r, note.Outputs)
 		}
 	}
 	for _, request := range requests {
 		f.addHints(p, request)
-		conflicts = f.appendConflicts(conflicts, request)
 	}
 	f.forget(p)
 	f.found = nil
@@ -93,7 +91,6 @@ func (f *Feed) Add(requests []*protocol.SubmitRequest, batch *entry.PackedBatch)
 		close(f.grown)
 		f.grown = nil
 	}
-	return conflicts
 }
 
 func (p *page) tell(e entry.PackedEntry, r *result, outputs []byte) {
@@ -104,6 +101,7 @@ func (p *page) tell(e entry.PackedEntry, r *result, outputs []byte) {
 
 func (f *Feed) addHints(p *page, request *protocol.SubmitRequest) {
 	p.misleading, p.reserved = append(p.misleading, request.Misleading...), append(p.reserved, request.Reserved...)
+	p.recalled = append(p.recalled, request.Recalled...)
 	for _, position := range request.Delayed {
 		if _, r := f.find(position); r != nil {
 			r.delayed = true
@@ -126,7 +124,7 @@ func (f *Feed) forget(newest *page) {
 	const perElement = int(unsafe.Sizeof(written{}) + unsafe.Sizeof(result{}))
 	b := newest.batch
 	newest.bytes += int(unsafe.Sizeof(*newest)+unsafe.Sizeof(*b)) + len(b.Bytes()) + perElement*(len(b.Entries)+len(b.Settled))
-	newest.bytes += int(unsafe.Sizeof(entry.Key{})) * (len(newest.misleading) + len(newest.reserved))
+	newest.bytes += int(unsafe.Sizeof(entry.Key{})) * (len(newest.misleading) + len(newest.reserved) + len(newest.recalled))
 	f.bytes += newest.bytes
 	for f.pages.Len() > 1 && (f.bytes > keptBytes || f.pages.Peek().batch.Header.Block+keptBlocks < b.Header.Block) {
 		f.bytes -= f.pages.Pop().bytes

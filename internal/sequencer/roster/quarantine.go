@@ -3,30 +3,21 @@ package roster
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/health"
+	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// objectionLife is how long an objection counts. Its host repeats it much more often.
-const objectionLife = 10 * time.Second
-
-// objections has the time at which each was last heard.
-type objections map[protocol.Objection]time.Time
-
 // serveQuarantines adds the handlers that put nodes in quarantine and clear them. They change the roster, so they take its turn.
 func (e *Editor) serveQuarantines() {
-	heard := objections{}
-	protocol.Object.Handle(e.Env.Server, InTurn(e, func(ctx context.Context, o *protocol.Objection) (*protocol.ObjectionReply, error) {
-		return e.object(ctx, heard, o)
-	}))
+	e.spared = e.Env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_sequencer_spared_suspects_total", Help: "Objections to an outvoted node that was not stopped, because the network needs it."})
+	protocol.Object.Handle(e.Env.Server, e.object)
 	protocol.Clear.Handle(e.Env.Server, InTurn(e, e.clear))
 
 	help := "The nodes that have settled an entry wrongly, and are stopped until an operator clears them."
@@ -44,25 +35,57 @@ func (e *Editor) quarantined() []protocol.Quarantine {
 	})
 }
 
-func (e *Editor) object(ctx context.Context, heard objections, o *protocol.Objection) (*protocol.ObjectionReply, error) {
-	reply := &protocol.ObjectionReply{}
+// object asks who could take the suspect's place before it takes the turn, since a node that is paused is waited for.
+func (e *Editor) object(ctx context.Context, o *protocol.Objection) (*protocol.None, error) {
+	now, err := e.log.Look(ctx)
+	if err != nil || !isOpen(&now.roster, o) {
+		return &protocol.None{}, err
+	}
+	ready := e.readyPeersOf(o.Suspect)
+	return InTurn(e, func(ctx context.Context, o *protocol.Objection) (*protocol.None, error) { return e.rule(ctx, o, ready) })(ctx, o)
+}
+
+// isOpen reports whether an objection is to a node that is at work, and to what it did since it was last cleared.
+func isOpen(roster *protocol.Roster, o *protocol.Objection) bool {
+	_, listed := findNode(roster, o.Suspect)
+	return listed && !roster.Quarantines.Holds(o.Suspect) && o.Position > roster.Quarantines.Of(o.Suspect).Position
+}
+
+// readyPeersOf returns the other nodes of a node's job that say that they are ready, if the network needs that job.
+func (e *Editor) readyPeersOf(name string) (ready []string) {
+	suspect := e.Env.Network.Member(name)
+	if suspect == nil || !isNeeded(suspect.Role) {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(e.Env.Network.WithRole(suspect.Role)), func(m *peers.Member) bool { return m.Name == name || m.Group != suspect.Group })
+	for name, said := range health.AskAll(others, protocol.Health, &protocol.None{}) {
+		if said.NotReady == "" {
+			ready = append(ready, name)
+		}
+	}
+	return ready
+}
+
+// isNeeded reports whether no node of another role stands in for this one, as they do for relays, lanes and forerunners.
+func isNeeded(role cluster.Role) bool {
+	return role == cluster.Host || role == cluster.Gateway || role == cluster.History
+}
+
+func (e *Editor) rule(ctx context.Context, o *protocol.Objection, ready []string) (*protocol.None, error) {
 	err := e.changeQuarantine(ctx, func(now *View) *protocol.Quarantine {
-		quarantines := now.roster.Quarantines
-		_, listed := findNode(&now.roster, o.Suspect)
-		if !listed || quarantines.Holds(o.Suspect) || o.Position <= quarantines.Of(o.Suspect).Position {
-			reply.Decided = true
+		if !isOpen(&now.roster, o) {
 			return nil
 		}
-		why := heard.judge(&now.roster, o, time.Now())
+		why := judge(&now.roster, o, ready)
 		if why == "" {
+			e.spared.Inc()
+			e.Env.Log.Error("a node has run an entry wrongly, but the network needs it", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed)
 			return nil
 		}
 		e.Env.Log.Error("a node is put in quarantine", "suspect", o.Suspect, "why", why)
-		heard.forget(o.Suspect)
-		reply.Decided = true
 		return &protocol.Quarantine{Node: o.Suspect, Why: why}
 	})
-	return reply, err
+	return &protocol.None{}, err
 }
 
 func (e *Editor) clear(ctx context.Context, request *protocol.ClearRequest) (*protocol.None, error) {
@@ -95,40 +118,23 @@ func (e *Editor) changeQuarantine(ctx context.Context, decide func(*View) *proto
 	return e.commit(ctx, now, changeTo(now.roster), rpc.DescribeCaller(ctx), deed)
 }
 
-// judge notes an objection against a node on the roster. It returns why that node must be stopped, or nothing.
+// judge returns why the suspect must be stopped, or nothing if it is spared.
 //
-// Any one host may itself be the faulty node. So it takes two that object to the same settlement, unless a host has no replica to bear it out.
-// Even two do not prove that wrong inputs are the suspect's own fault, so those never stop the last gateway.
-// Nor is a group's last host ever stopped, since it is all that there is to compare with.
-func (heard objections) judge(roster *protocol.Roster, o *protocol.Objection, now time.Time) (why string) {
-	maps.DeleteFunc(heard, func(_ protocol.Objection, at time.Time) bool { return now.Sub(at) > objectionLife })
-	heard[*o] = now
-
+// The last ready node of a job that is needed is spared, since it gives only what others have matched, and so is a sequencer,
+// since the log may need its vote. But a gateway whose wrong run was settled has misled clients, and is stopped even if it is the last.
+func judge(roster *protocol.Roster, o *protocol.Objection, ready []string) (why string) {
 	suspect, _ := findNode(roster, o.Suspect)
-	running := func(n cluster.Node) bool { return !roster.Quarantines.Holds(n.Name) }
-	needed := suspect.Role == cluster.Gateway || suspect.Role == cluster.Host // the network can't work without one
-	last := needed && !slices.ContainsFunc(peersOf(roster, suspect), running)
-	if last && suspect.Role == cluster.Host {
+	isLast := !slices.ContainsFunc(peersOf(roster, suspect), func(n cluster.Node) bool {
+		return slices.Contains(ready, n.Name) && !roster.Quarantines.Holds(n.Name)
+	})
+	hasMisled := suspect.Role == cluster.Gateway && o.WrongRun && o.IsSettled
+	switch {
+	case suspect.Role == cluster.Sequencer, isLast && isNeeded(suspect.Role) && !hasMisled:
 		return ""
+	case o.IsSettled:
+		return fmt.Sprintf("what it gave for position %d differs from the result of %s and %s", o.Position, o.Agreed[0], o.Agreed[1])
 	}
-	var hosts []string
-	for other := range heard {
-		sameSettlement := other.Suspect == o.Suspect && other.Position == o.Position
-		if sameSettlement && (other.WrongRun || !last) && !slices.Contains(hosts, other.Host) {
-			hosts = append(hosts, other.Host)
-		}
-	}
-	objector, _ := findNode(roster, o.Host)
-	unreplicated := slices.Contains(hosts, o.Host) && len(peersOf(roster, objector)) == 0
-	if len(hosts) < 2 && !unreplicated {
-		return ""
-	}
-	slices.Sort(hosts)
-	return fmt.Sprintf("what it gave for position %d differs from the result of %s", o.Position, strings.Join(hosts, " and "))
-}
-
-func (heard objections) forget(suspect string) {
-	maps.DeleteFunc(heard, func(o protocol.Objection, _ time.Time) bool { return o.Suspect == suspect })
+	return fmt.Sprintf("its run of position %d was outvoted by %s and %s, before any client had it", o.Position, o.Agreed[0], o.Agreed[1])
 }
 
 func findNode(roster *protocol.Roster, name string) (_ cluster.Node, found bool) {

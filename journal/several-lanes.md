@@ -1,0 +1,66 @@
+# Several lanes
+
+## The problem
+One lane node takes about 76 µs for each transaction of `peak`, so its eight cores end at 55,000 tx/s. Its loops already divided the calls by family, but all behind one connection, one finisher and one process's cores.
+[Leases](leases.md) had tried to divide by key, and everything ended up at one node. [Moves between loops](the-lanes-waste.md#the-causes) had caused bug 376.
+
+## What we built
+One mechanism gives each family a *seat*, which is a loop of a node. The loops' own division is gone. [The manual](../docs/architecture.md#several-lanes) has the steps.
+
+| Question | Chosen | Not chosen, and why. These were reasoned, and not built |
+|---|---|---|
+| Who plans | The named lane. The sequencers only check a proposal's form, and take shares from lanes that are unfit | The rules: every change of a heuristic would need a new version of them, and the statistics would pass through the log |
+| Who sees which families meet | Each lane sends the named one a census of its offers every 10 ms, with 8 bytes for each key that is not loose | The gateways: they see all families, but do not know which contracts are loose, so users' balances would join everything |
+| When a move is over | The old seat reports that its attempts have ended, and the planner then takes the mark off. Gateways keep the offers meanwhile | The new loop waiting, as before: it read the old loop's counters from shared memory |
+| What load is | Counted: 20 for a call, and 3 for each key, or 8 if it is predicted | A node's CPU time or queue: those rise because of a stall, and leases showed that to move work then makes it worse. Only a node's own loops still go by their queues |
+| When nodes share | From 200 offers a second | Only when full: the new lane is cold, and would learn its shapes and fetch its code at the worst time |
+| How replies carry it | Only if the request names another version | In each reply: up to 255 shares, thousands of times a second |
+
+A family stays for 2 s after its first move, and twice as long after each further one, up to 32 s. With one node and one loop, nothing is counted or sent.
+
+## What went wrong
+- **Families in two nodes never met.** The planner took one census after another, so a key changed writers once for each census, and not for each call. It now mixes the censuses' calls at random.
+- **A gateway heard late that a move was over.** With all its offers kept, it had nothing to submit, and spoke only every 100 ms. On the fake clock a move cost 86 ms. It now asks every 2 ms while it waits, and a move costs 16 to 22.
+- **A new lane does not know what is loose,** so two of them would be joined by the stablecoin. A contract now counts as loose if any lane says so.
+
+## Measured
+
+On the fake clock, with three drops of 200 mints a second each, three gateways and three lanes:
+
+| | Longest wait of that lane's drop | Of the others | Voids |
+|---|---|---|---|
+| The drops move to a lane each | 16 ms | 16 ms | 0 |
+| A lane is killed or paused, whether it is named or not | 317 ms | 22 ms | 0 |
+| A lane hears no host | 904 ms | 22 ms | 1 to 5 |
+
+The scenario `shared-lanes` passed on four cores, with a longest wait of 1.3 s. An earlier run, on cores that other tests used too, broke L3 with waits of 3.3 s that had begun before the first fault, and S8 once.
+
+### `peak` on one machine
+32 cores, with 8 groups, 2 gateways, 2 forerunners and 2 ms for each round trip. A cold start, then 8 s at each rate, with every receipt checked: none was wrong or failed. The short path was still in, so over half of the load went through lanes.
+Cells have three alternating runs, in their order. µs are for each transaction of the whole load. The machine's host took 1 to 193 s of CPU time from a run, so **the waits are not comparable**; it took least from the third runs.
+
+| 24,000 tx/s offered | Before, one lane | Now, one lane | Now, three lanes |
+|---|---|---|---|
+| The busiest lane, µs | 113, 100, 103 | 103, 103, 103 | **52, 60, 53** |
+| All lanes, µs | the same | the same | 150, 164, 143 |
+| All nodes, µs | 1,175, 1,012, 1,007 | 1,056, 1,024, 1,024 | 1,071, 1,157, 1,048 |
+| The busiest loop's time | 47%, 45%, 44% | 43%, 42%, 45% | 27%, 25%, 26% |
+| Void | 0.37%, 0.30%, 0.26% | 0.27%, 0.30%, 0.38% | **0.64%**, 0.48%, 0.35% |
+| Carried, tx/s | 18,000, 23,600, 23,800 | 20,300, 20,700, 23,800 | 21,700, 18,800, 22,700 |
+| p99, ms | 3,724, 245, 99 | 1,975, 1,368, 158 | 1,269, 3,496, 1,024 |
+
+| 12,000 tx/s | Before, one lane | Now, one lane | Now, three lanes |
+|---|---|---|---|
+| The busiest lane, µs | 162, 177, 177 | 159, 164, 179 | 100, 101, 102 |
+| Void | 0.32%, 0.33%, 0.23% | 0.29%, 0.39%, 0.33% | 0.46%, 0.38%, 0.25% |
+| p50, ms | 44, 25, 23 | 38, 34, 25 | 37, 39, 28 |
+| p99, ms | 141, 71, 77 | 129, 145, 80 | 167, 144, 101 |
+
+**The goal of 30 µs for each lane is missed, and that of 0.5% void was missed in one run of six.** Three lanes halve the busiest one's work, and do not cut it to a third.
+
+- **The division is even, and seldom changes.** The lanes took 17 to 22 s of CPU time each. There were 17 to 31 moves of a family in each run, including the first division.
+- **A lane has a large cost that does not divide.** All three together take 1.4 to 1.6 times what one does. Each follows all updates, and has its own requests and wake-ups in smaller batches. We did not profile that.
+- **The cost falls with the rate,** since the busiest lane took 1.1 to 1.2 cores at both. This machine is full at 24,000, so it can't show what a lane takes at 100,000.
+- **Three lanes gave no better waits here, and in the quietest run worse ones.** One lane was not the limit, and two more took cores from the rest. We did not find how much of that is nonces or inputs that cross lanes.
+- **Most voids were in one lane,** which had mostly the short path: 558 to 953, beside 96 to 342 in each other. It probably had the pool, whose users' balances another lane writes. That is not traced.
+- With one lane the CPU time is as before. The runs are too noisy to say the same of the waits.
