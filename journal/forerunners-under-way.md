@@ -1,25 +1,7 @@
 # Forerunners, lanes and the brake, which are under way
 
 Forerunners, the rule that nothing leaves on one machine's run (bug 177), steady calls that skip the lane, several lanes and a new brake for slow hosts have been built together.
-They have not passed a full run of CI, and most were timed only on crowded cores, so they are kept as [a patch](patches/forerunners.patch). The patch has the journal's pages on each part, which this page names.
-
-## How to go on
-
-The patch applies to `1f3befd2`.
-
-```sh
-git switch -c forerunners 1f3befd2 && git checkout main -- journal/patches/forerunners.patch
-git apply --index journal/patches/forerunners.patch && git rm -f journal/patches/forerunners.patch
-git commit -m 'Add forerunners, and have two machines agree on every outcome' && git merge main
-```
-
-Before it lands:
-
-1. A full run of CI, and 10,000 simulated seeds.
-2. A gain that pays for the second run. One full machine shows none: see the table below.
-3. A second reader for the changed tests of steady calls, lanes, freezes and the brake, which are listed below. Those of the two runs have had one, whose list "Not as strict" is mostly still open.
-4. Somebody who wrote none of it tries to break it on real processes.
-5. A run on 400 groups, also with the forerunners down.
+This page says what was left of each part when they were brought together.
 
 Three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores with one lane, and every receipt right:
 
