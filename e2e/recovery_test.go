@@ -21,7 +21,6 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -30,6 +29,7 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/lab/mispredict"

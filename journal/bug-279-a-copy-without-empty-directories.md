@@ -7,7 +7,7 @@ A tester copied a backup as some tools do, with every file but no empty director
 A store in a folder was told from a lost mount by its directory `unfinished`, which is usually empty.
 
 ## Fix
-A folder that has a label is not away either (`history/objects/folder.go`). The next write makes that directory again. That also covers the copy of a survivor's store, and a backup that is mounted only to be read.
+A folder that has a label is not away either (`platform/objects/folder.go`). The next write makes that directory again. That also covers the copy of a survivor's store, and a backup that is mounted only to be read.
 
 ## Test
 `TestACopyOfABackupNeedsNoEmptyDirectory` fails without the fix.

@@ -12,7 +12,7 @@ The role is used only for hosts under `amazonaws.com` and `amazonaws.com.cn`, an
 An option in the store's address was not taken: the second release refuses options that it does not know, and must read the same cluster file during an upgrade.
 
 ## Test
-`TestTheMachinesRoleGoesOnlyToAmazonOrANamedEndpoint`, in `internal/history/objects`, fails without the fix. It has a stub transport. No real cloud was tried.
+`TestTheMachinesRoleGoesOnlyToAmazonOrANamedEndpoint`, in `internal/platform/objects`, fails without the fix. It has a stub transport. No real cloud was tried.
 
 ## Cost
 The second release promised the role at any endpoint. Whoever reaches Amazon through a proxy must now name it, which is an upgrade step.

@@ -13,11 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/ops/confirm"
 	"weft.dev/weft/internal/ops/devnet"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/lab/demo"
 )
 

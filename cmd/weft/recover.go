@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/ops/backup"
@@ -22,6 +21,7 @@ import (
 	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/durable"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 const recoverHelp = `Begin to bring back a whole network, after most of its sequencers have lost their disks.

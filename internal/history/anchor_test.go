@@ -6,11 +6,11 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Nothing can be read of the last segment, so only the relays can link the earlier blocks to the running log.

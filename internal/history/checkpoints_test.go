@@ -14,7 +14,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/checkpoint"
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -22,6 +21,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/known"
 	"weft.dev/weft/lab/testnet"

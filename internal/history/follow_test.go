@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -22,6 +21,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/sequencer/order"
 	"weft.dev/weft/internal/sequencer/order/logtest"
 )

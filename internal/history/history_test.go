@@ -24,7 +24,6 @@ import (
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/tidwall/gjson"
 
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -35,6 +34,7 @@ import (
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/lab/contracts"

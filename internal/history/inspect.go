@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Inspect is a node.Config's. It decodes the footer of the last segment in the node's store, if that can be reached.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 const (

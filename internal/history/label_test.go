@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 func TestAStoreThatHasLostOnlyItsLabelIsUsedAgain(t *testing.T) {

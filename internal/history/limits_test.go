@@ -12,7 +12,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
@@ -20,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/lab/known"
 )

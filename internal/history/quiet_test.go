@@ -5,10 +5,10 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A segment is full after a minute here, so only the stop makes the writer seal.

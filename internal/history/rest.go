@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 )
 

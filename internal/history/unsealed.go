@@ -14,12 +14,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )

@@ -12,12 +12,12 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/ownership"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/raftstore"

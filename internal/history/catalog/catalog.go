@@ -30,9 +30,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/singleflight"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/wait"
 )
 

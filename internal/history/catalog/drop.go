@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A dropNote is an empty object which says that the operator has given up a log's blocks before one.

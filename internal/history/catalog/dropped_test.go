@@ -8,12 +8,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // readTimeout bounds one read of the store.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // hanging is a store in which reads of some objects last until their deadline.

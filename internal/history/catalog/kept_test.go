@@ -7,9 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 var single = log{perBlock: 1, contracts: 1, senders: 1}

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Ends has, for each log that a later one stems from, the last block that the two share.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Recoveries made ownLog of oldLog, by way of middleLog or not. Other recoveries made otherLog, and lastLog of that.

@@ -9,8 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A worn store fails to read one object until that is written again.

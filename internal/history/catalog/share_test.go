@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // replay pages through group 0's records as a host does, which tries again after a failure. It returns where it got to.

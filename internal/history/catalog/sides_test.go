@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.

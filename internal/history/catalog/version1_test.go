@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // dispute leaves the note that version 1 wrote about position 150, which is in a segment.

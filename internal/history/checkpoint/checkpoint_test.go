@@ -18,12 +18,12 @@ import (
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/checkpoint"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/proofs"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 )
 

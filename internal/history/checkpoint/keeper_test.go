@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history/checkpoint"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment/segmenttest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 func (n *node) storedVows() []objects.Object {

@@ -38,9 +38,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/sockets"
 )

@@ -17,8 +17,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
@@ -29,6 +27,8 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/internal/sequencer/raftstore"
 )
 

@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/ledger"
@@ -16,6 +15,7 @@ import (
 	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 func TestARecoveryMayEndBeforeItsLedger(t *testing.T) {

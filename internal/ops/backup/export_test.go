@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Segments returns what a restore sees of the backup's store.

@@ -18,10 +18,10 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/format"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 )
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
@@ -14,6 +13,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // withAnUnsealedEntry returns history's store, and its object that has an entry which will not be sealed.

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/recovery"
@@ -18,6 +17,7 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/internal/sequencer/raftstore"
 )
 

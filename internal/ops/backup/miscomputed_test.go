@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/compat"
@@ -21,6 +20,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // The test plays a recovery that computes wrongly, and has no settlement to compare with.

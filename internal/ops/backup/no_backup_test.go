@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/host/store"
@@ -24,6 +23,7 @@ import (
 	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 func mustAsk(t *testing.T, err error, flag string) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // CopyObjects copies those of the wanted objects that a store lacks, or has with damage. It returns them, also if it fails.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 func TestARecoveryTakesNoClusterFileOfAnotherNetworkWithTheSameGenesis(t *testing.T) {

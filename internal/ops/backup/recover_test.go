@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
@@ -24,6 +22,8 @@ import (
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 )
 
 // The drill, in package e2e, runs the commands on real processes. These tests cover the other kinds of store, and the refusals.

@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // CheckOneSide refuses objects from both sides of a fork, or of a log that has gone back. Those have one log's name, and a catalog would splice them.

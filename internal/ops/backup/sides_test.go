@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A holding is a store's segments, each as its first and last block. Of those in dropped it has only a merged index.

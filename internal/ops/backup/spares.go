@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A backup with all of history can make its ledger and snapshots again, so damage in a segment costs at most what follows it.

@@ -16,7 +16,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/cluster"
@@ -28,6 +27,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 )
 

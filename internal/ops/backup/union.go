@@ -14,8 +14,8 @@ import (
 	"sync"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // asideDirectory is where a store keeps damaged objects of which no good copy was found.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 )
 
 func TestOneDamagedSmallFileStopsNoRecovery(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/checkpoint"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // inheritHistory gives a resumed network's store whatever it lacks of the stores that the network had before, and does without.

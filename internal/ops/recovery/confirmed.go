@@ -7,12 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/restore"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // knownSaved returns the last position and the last whole block of the plan at which the log that ran is known to have had nothing else.

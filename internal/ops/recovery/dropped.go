@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // This file carries dropped history through a recovery: the indexes, which are all that is left of it, and the operator's word.

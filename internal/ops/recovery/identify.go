@@ -12,13 +12,13 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/format"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/sector"
 )
 

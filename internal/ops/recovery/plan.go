@@ -10,7 +10,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
@@ -19,6 +18,7 @@ import (
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // A plan is a recovery that has been checked, and has changed nothing yet but for a folder of drafts.

@@ -8,12 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/history/segment/segmenttest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // The gap has no entries, so all positions are there. But those before it may be of a fork's other side.

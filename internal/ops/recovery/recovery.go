@@ -16,7 +16,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -24,6 +23,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/database"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/wait"
 )

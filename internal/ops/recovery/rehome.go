@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Rehome gives a recovered network a store inside its new folder, if the old one had it inside its own: whoever deletes a dead network's folder must lose nothing.

@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"weft.dev/weft/internal/history"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/entry"
@@ -16,6 +15,7 @@ import (
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/relay/logstore"
 	"weft.dev/weft/internal/sequencer/raftstore"

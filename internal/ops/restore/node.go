@@ -17,7 +17,6 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
@@ -25,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/genesis"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // Node fills the folder of any stopped node, and says in a few words what the node then has.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 )
 

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"weft.dev/weft/internal/history/objects"
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/objects"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/lab/testnet"
 )
 

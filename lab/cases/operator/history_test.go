@@ -18,11 +18,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/lab/testnet"
 )
 

@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/history/catalog"
-	"weft.dev/weft/internal/history/objects"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/objects"
 )
 
 // The only history node loses its whole store, so it must have the tenures from a relay, and that from the recovery.

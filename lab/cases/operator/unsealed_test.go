@@ -15,10 +15,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 	"weft.dev/weft/lab/testnet"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/history/objects"
-	"weft.dev/weft/internal/history/objects/objectstest"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/objects"
+	"weft.dev/weft/internal/platform/objects/objectstest"
 )
 
 func must(t *testing.T, err error) {
