@@ -8,6 +8,7 @@
 # light       hot-pool at 2,000 tx/s
 # ladders     hot-pool and market at rising rates
 # protocols   the eight protocols, dynamic and busy-sender, with 4,000 in flight; or those that WORKLOADS names
+# awkward     full-bundles at 2,400 tx/s; cold-drops and makers at 10,000; or those that WORKLOADS names
 # interfaces  lab/interfaces
 # small       hot-pool on the least state, where anvil and geth are fastest, at rising rates
 # anvil, geth the same on those
@@ -65,6 +66,13 @@ do_protocols() {
 	local -A counts=([entry-point]=10000 [aave-v3]=20000 [uniswap-v3]=20000 [nft-drops]=20000)
 	for workload in ${WORKLOADS:-uniswap-v3 order-books nft-drops vaults arbitrage-bots aave-v3 exchange-safes entry-point dynamic busy-sender}; do
 		saturate weft "$workload" "${counts[$workload]:-30000}" 4000 --old-slots 50000
+	done
+}
+
+do_awkward() {
+	local -A rates=([full-bundles]=2400 [entry-point]=2400)
+	for workload in ${WORKLOADS:-full-bundles cold-drops makers}; do
+		offer weft "$workload" "${rates[$workload]:-10000}" 7s --old-slots 50000
 	done
 }
 

@@ -227,7 +227,7 @@ func RunRates(ctx context.Context, config Config, rates ...float64) ([]*Report, 
 	for _, l := range loads {
 		report := l.report
 		if failure == nil {
-			report.Parts = waitsByPart(l.courier.records, plan.Workload)
+			report.Parts, report.Bursts = waitsByPart(l.courier.records, plan.Workload), waitsOfBursts(l.courier.records)
 		}
 		if by != nil {
 			report.Split = &Split{By: b.Split, Group: by.group}

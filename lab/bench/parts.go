@@ -28,3 +28,27 @@ func waitsByPart(records []record, name string) map[string]Waits {
 	}
 	return waits
 }
+
+// Bursts sets the transactions that were due at the same instant as their sender's last against the others.
+type Bursts struct {
+	Within Waits `json:"within"`
+	Others Waits `json:"others"`
+}
+
+// waitsOfBursts returns nil if the load had none.
+func waitsOfBursts(records []record) *Bursts {
+	var within, others sample
+	for i := range records {
+		switch tx := &records[i]; {
+		case tx.attack || !tx.confirmed:
+		case tx.previous >= 0 && records[tx.previous].at == tx.at:
+			within.add(tx.waitMicros, false)
+		default:
+			others.add(tx.waitMicros, false)
+		}
+	}
+	if len(within.micros) == 0 {
+		return nil
+	}
+	return &Bursts{within.summary(), others.summary()}
+}

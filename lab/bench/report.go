@@ -40,7 +40,8 @@ type Report struct {
 	Phases   []Phase   `json:"phases,omitempty"`
 	Recovery *Recovery `json:"recovery,omitempty"`
 
-	Parts map[string]Waits `json:"parts,omitempty"` // see waitsByPart
+	Parts  map[string]Waits `json:"parts,omitempty"` // see waitsByPart
+	Bursts *Bursts          `json:"bursts,omitempty"`
 
 	PerTx     PerTx             `json:"perTx"`
 	Yardstick *verify.Yardstick `json:"yardstick,omitempty"`
@@ -283,6 +284,9 @@ func (r *Report) PrintCheck(w io.Writer) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Parts)) {
 		line("part", "%s, %d: p50 %v ms, p99 %v ms", name, r.Parts[name].Count, r.Parts[name].P50, r.Parts[name].P99)
+	}
+	if b := r.Bursts; b != nil {
+		line("bursts", "%d: p50 %v ms, p99 %v ms; the others: p50 %v ms, p99 %v ms", b.Within.Count, b.Within.P50, b.Within.P99, b.Others.P50, b.Others.P99)
 	}
 	for _, e := range r.Events {
 		line("event", "%v", e)

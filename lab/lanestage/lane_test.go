@@ -46,7 +46,7 @@ func BenchmarkLane(b *testing.B) {
 	b.Run("one-pool", func(b *testing.B) {
 		measure(b, workload.Config{Workload: "peak", Senders: 100_000, Contracts: 1000}, "pool")
 	})
-	for _, name := range []string{"entry-point", "market", "one-market", "two-markets", "order-books", "nft-drops", "dynamic", "busy-sender"} {
+	for _, name := range []string{"entry-point", "market", "one-market", "two-markets", "order-books", "nft-drops", "dynamic", "busy-sender", "full-bundles", "cold-drops", "makers"} {
 		b.Run(name, func(b *testing.B) { measure(b, workload.Config{Workload: name, Senders: 100_000, Contracts: 1000}, "") })
 	}
 }

@@ -193,6 +193,28 @@ var traits = map[string]func(*testing.T, *Plan, history){
 		h.want(t, "pay", 0.95, 1, emits("Transfer(address,address,uint256)", 1))
 		h.want(t, "have an operation that fails", 0.01, 0.06, emits("UserOperationRevertReason(bytes32,address,uint256,bytes)", 1))
 	},
+	"full-bundles": func(t *testing.T, _ *Plan, h history) {
+		const operation = "UserOperationEvent(bytes32,address,address,uint256,bool,uint256,uint256)"
+		h.want(t, "have several operations", 1, 1, emits(operation, 2))
+		h.want(t, "have five or more", 0.25, 0.45, emits(operation, 5))
+		paymaster := h[0].events(operation)[0].Topics[3]
+		h.want(t, "have the same paymaster", 1, 1, func(r ran) bool { return r.events(operation)[1].Topics[3] == paymaster })
+	},
+	"cold-drops": func(t *testing.T, _ *Plan, h history) {
+		h.want(t, "move an item", 0.95, 1, emits("Transfer(address,address,uint256)", 1))
+		opened := map[common.Address]bool{}
+		for _, r := range h {
+			opened[*r.To] = true
+		}
+		if last := h[len(h)-1].At; len(opened) != 1+int(last/(3*time.Second)) || len(opened) < 2 {
+			t.Errorf("%d drops in %v", len(opened), last)
+		}
+	},
+	"makers": func(t *testing.T, _ *Plan, h history) {
+		h.want(t, "cancel an order", 0.15, 0.45, emits("Cancelled(uint48,uint96)", 1))
+		h.want(t, "place one", 0.35, 0.48, emits("Placed(uint48,address,bool,uint24,uint96)", 1))
+		h.want(t, "fill one", 0.1, 0.2, emits("Filled(uint48,address,uint24,uint96)", 1))
+	},
 	"balancer-v2": func(t *testing.T, plan *Plan, h history) {
 		const swap, liquidity = "Swap(bytes32,address,address,uint256,uint256)", "PoolBalanceChanged(bytes32,address,address[],int256[],uint256[])"
 		for kind, name := range []string{"the stable pool", "the pool of five tokens", "a pool of two"} {

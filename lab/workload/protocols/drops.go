@@ -57,8 +57,7 @@ func (l *launchpad) drop(n int) common.Address {
 }
 
 func (l *launchpad) traffic(s *stream, users []int, drops []common.Address) func() {
-	type holding struct{ user, drop int }
-	var holdings []holding // of items that have been minted and not yet given away
+	var held holdings
 	user := l.picker(s, users)
 	openAt := func(t time.Duration) int { return oldDrops - 1 + int(t/dropEvery) }
 	mint := func() {
@@ -70,19 +69,15 @@ func (l *launchpad) traffic(s *stream, users []int, drops []common.Address) func
 			count += 1 + s.IntN(3)
 		}
 		s.send(h.user, l.pad, 1_000_000, l.padCode.Call("mint", drops[h.drop], number(count)))
-		if holdings = append(holdings, h); len(holdings) > 20_000 {
-			holdings = holdings[1:]
-		}
+		held.add(h)
 	}
 	byHolder := func(method string) func() {
 		return func() {
-			if len(holdings) == 0 {
+			if len(held) == 0 {
 				mint()
 				return
 			}
-			i := s.IntN(len(holdings))
-			h := holdings[i]
-			holdings[i], holdings = holdings[0], holdings[1:]
+			h := held.takeAny(s.random)
 			s.send(h.user, drops[h.drop], 500_000, l.dropCode.Call(method, l.address(users[user()])))
 		}
 	}
@@ -95,4 +90,53 @@ func (l *launchpad) traffic(s *stream, users []int, drops []common.Address) func
 			draw()
 		}
 	}
+}
+
+// coldDrops is how many collections layColdDrops deploys. After the last, the first has its turn again.
+const coldDrops = 40
+
+// layColdDrops has collections that sell their own items. Nothing touches one between its deployment and its turn, when all buyers come at once.
+func layColdDrops(m market) traffic {
+	code, till := m.code.get("OpenEdition"), m.deploy(stageTokens, m.code.get("Till").Deploy(m.dollar.address))
+	var drops []common.Address
+	for n := range coldDrops {
+		drops = append(drops, m.deploy(stageTokens, code.Deploy(fmt.Sprint("Drop ", n), till, number(n%2*25e6))))
+	}
+	m.landmark("mint", drops[0])
+	users := m.users(2)
+	for _, user := range users {
+		m.dollar.give(m.address(user), till)
+	}
+	return func(s *stream) func() {
+		var held holdings
+		user := m.picker(s, users)
+		return func() {
+			if len(held) > 0 && s.chance(0.1) {
+				h := held.takeAny(s.random)
+				s.send(h.user, drops[h.drop], 500_000, code.Call("gift", m.address(users[user()])))
+				return
+			}
+			h := holding{users[user()], int(s.now/dropEvery) % coldDrops}
+			s.send(h.user, drops[h.drop], 1_000_000, code.Call("mint", number(1+s.IntN(3))))
+			held.add(h)
+		}
+	}
+}
+
+type holding struct{ user, drop int }
+
+// holdings are the latest items that have been minted, and not yet given away.
+type holdings []holding
+
+func (all *holdings) add(h holding) {
+	if *all = append(*all, h); len(*all) > 20_000 {
+		*all = (*all)[1:]
+	}
+}
+
+func (all *holdings) takeAny(r random) holding {
+	i := r.IntN(len(*all))
+	h := (*all)[i]
+	(*all)[i], *all = (*all)[0], (*all)[1:]
+	return h
 }

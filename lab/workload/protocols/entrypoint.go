@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	bundlers, paymasters = 8, 2
-	operationGas         = 150_000 // for each of an operation's two checks and its call
+	bundlers     = 8
+	operationGas = 150_000 // for each of an operation's two checks and its call
 )
 
 var emptyHash = crypto.Keccak256(nil)
@@ -56,6 +56,16 @@ type userOperation struct {
 }
 
 func layEntryPoint(m market) traffic {
+	return layBundles(m, 2, func(r random, size int) bool { return size == 0 || size < 6 && r.chance(0.3) })
+}
+
+// layFullBundles has one paymaster, and bundles of two to eight operations.
+func layFullBundles(m market) traffic {
+	return layBundles(m, 1, func(r random, size int) bool { return size < 2 || size < 8 && r.chance(0.7) })
+}
+
+// layBundles adds operations to a bundle for as long as takesMore says.
+func layBundles(m market, paymasters int, takesMore func(r random, size int) bool) traffic {
 	e := &entryPoint{market: m, entryCode: m.code.get("EntryPoint"), accountCode: m.code.get("SimpleAccount"), sponsor: m.newAccount()}
 	e.entry = m.deploy(stageTokens, e.entryCode.Deploy())
 	for range paymasters {
@@ -78,7 +88,7 @@ func layEntryPoint(m market) traffic {
 		return func() {
 			bundler := s.IntN(bundlers) // an account keeps to one, so that its nonces arrive in order
 			var bundle []payment
-			for len(bundle) == 0 || len(bundle) < 6 && s.chance(0.3) {
+			for takesMore(s.random, len(bundle)) {
 				i, dollars := pick()*bundlers+bundler, s.around(50)
 				if s.chance(0.02) {
 					dollars = tooManyDollars // it fails inside its bundle

@@ -88,6 +88,7 @@ var workloads = func() map[string]func(market) traffic {
 		"market": laySaltmarsh, "peak": layPeak, "v3-pool": layOneV3Pool, "busy-sender": layBusySender,
 		"one-market": layTrading, "two-markets": layTwoMarkets,
 		"balancer-v2": layBalancer, "seaport": laySeaport,
+		"full-bundles": layFullBundles, "cold-drops": layColdDrops, "makers": layMakers,
 	}
 	for _, p := range protocols {
 		all[p.name] = p.lay
