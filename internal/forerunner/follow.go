@@ -3,6 +3,7 @@ package forerunner
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/forerunner/ahead"
@@ -45,6 +46,16 @@ func (f *forerunner) follow(ctx context.Context) error {
 	return nil
 }
 
+// sources returns the relays. A forerunner that one of them carries asks that one first, which takes no trip and no link.
+func (f *forerunner) sources() []*peers.Member {
+	relays := f.env.Network.Relays()
+	own := slices.IndexFunc(relays, func(m *peers.Member) bool { return m.Name == f.env.Self.Name })
+	if own < 0 {
+		return relays
+	}
+	return slices.Concat(relays[own:own+1], relays[:own], relays[own+1:])
+}
+
 // A page is a relay's answer.
 type page struct {
 	*protocol.TailReply
@@ -59,7 +70,7 @@ func (f *forerunner) tail(ctx context.Context, cursor *ahead.Cursor) error {
 	pages := make(chan page, 1)
 	fetch := func(patience time.Duration) {
 		asked := loop.Now()
-		peers.Go(ctx, f.env.Network.Relays(), protocol.Tail, &protocol.TailRequest{After: cursor.After}, patience, func(reply *protocol.TailReply, err error) {
+		peers.Go(ctx, f.sources(), protocol.Tail, &protocol.TailRequest{After: cursor.After}, patience, func(reply *protocol.TailReply, err error) {
 			pages <- page{reply, loop.Now() - asked, err}
 		})
 	}

@@ -196,6 +196,9 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 func (n *Network) newPeer(node cluster.Node, config *tls.Config) *rpc.Peer {
 	peer := rpc.NewPeer(node.Name, node.Addr, config)
 	peer.Log, peer.Delay, peer.Sockets = &n.log, n.delay, n.sockets
+	if node.Name == n.self { // such a call crosses no link
+		peer.Delay = min(n.delay, rpc.NoTime)
+	}
 	peer.SetTerms(n.Terms(node))
 	return peer
 }

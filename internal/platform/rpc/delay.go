@@ -21,6 +21,9 @@ type delayedConn struct {
 	out   []byte
 }
 
+// NoTime is the Delay of a peer that is not delayed either way, although its server has a Delay: the lesser of the two counts for replies.
+const NoTime = time.Nanosecond
+
 // A stamp is the time at which bytes are due, in Unix nanoseconds (8 bytes), and their number (4).
 const stampBytes = 12
 
