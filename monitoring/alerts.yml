@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: Every host of group {{ $labels.group }} has at least {{ $value }} entries to run.
 
+      - alert: WeftForerunnerBehind
+        expr: rate(weft_forerunner_lag_seconds_sum[1m]) / rate(weft_forerunner_lag_seconds_count[1m]) > 0.025
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The forerunner on {{ $labels.node }} is too far behind to be of use. Look at its cores and at its relay.
+
       - alert: WeftHostsDisagree
         expr: increase(weft_host_outvoted_total[15m]) + increase(weft_host_contradictions_total[15m]) + increase(weft_host_diverged_total[15m]) > 0
         labels: {severity: page}

@@ -100,6 +100,23 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.'}
 
+  - name: one forerunner falls behind, one keeps up, and one is not asked
+    interval: 10s
+    input_series:
+      - {series: 'weft_forerunner_lag_seconds_count{node="forerunner-0"}', values: 0+100x48}
+      - {series: 'weft_forerunner_lag_seconds_sum{node="forerunner-0"}', values: 0+5x48}
+      - {series: 'weft_forerunner_lag_seconds_count{node="forerunner-1"}', values: 0+10000x48}
+      - {series: 'weft_forerunner_lag_seconds_sum{node="forerunner-1"}', values: 0+20x48}
+      - {series: 'weft_forerunner_lag_seconds_count{node="forerunner-2"}', values: 7x48}
+      - {series: 'weft_forerunner_lag_seconds_sum{node="forerunner-2"}', values: 1x48}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WeftForerunnerBehind, exp_alerts: []}
+      - eval_time: 7m
+        alertname: WeftForerunnerBehind
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: forerunner-0}
+            exp_annotations: {summary: "The forerunner on forerunner-0 is too far behind to be of use. Look at its cores and at its relay."}
+
   - name: a backlog that drains is no news, nor is a small one; one that stays pages
     interval: 10s
     input_series:

@@ -10,6 +10,8 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
+	"weft.dev/weft/internal/platform/logstream"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -56,39 +58,48 @@ func (f *forerunner) sources() []*peers.Member {
 	return slices.Concat(relays[own:own+1], relays[:own], relays[own+1:])
 }
 
-// A page is a relay's answer.
-type page struct {
-	*protocol.TailReply
-	took time.Duration
-	err  error
-}
-
-// tail fetches each page while the one before is decoded. It returns nil once no relay has news, since the log may then have gone back.
+// tail returns nil once no relay has news, since the log may then have gone back.
 func (f *forerunner) tail(ctx context.Context, cursor *ahead.Cursor) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	pages := make(chan page, 1)
-	fetch := func(patience time.Duration) {
-		asked := loop.Now()
-		peers.Go(ctx, f.sources(), protocol.Tail, &protocol.TailRequest{After: cursor.After}, patience, func(reply *protocol.TailReply, err error) {
-			pages <- page{reply, loop.Now() - asked, err}
-		})
-	}
 	d := newDecoder(f, fail)
 	defer d.wait()
-	for fetch(longestPatience); ; {
-		select {
-		case p := <-pages:
-			if p.err != nil || len(p.Batches) == 0 {
-				return p.err
-			}
-			cursor.Advance(loop.Now(), len(p.Batches), p.End)
-			fetch(min(max(patienceFactor*p.took, peers.Patience), longestPatience))
-			d.take(p.Batches)
-		case <-ctx.Done():
+	var stream logstream.Reader
+	for patience := longestPatience; ; {
+		asked := loop.Now()
+		page, err := f.nextPage(ctx, &stream, cursor.After, patience)
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		} else if err != nil || len(page.Batches) == 0 {
+			return err
 		}
+		cursor.Advance(loop.Now(), len(page.Batches), page.End)
+		patience = min(max(patienceFactor*(loop.Now()-asked), peers.Patience), longestPatience)
+		d.take(page.Batches)
 	}
+}
+
+// nextPage uses a stream of the best relay for as long as that is prompt. Otherwise it asks them in turn, which also shows which of them is at fault.
+func (f *forerunner) nextPage(ctx context.Context, stream *logstream.Reader, after uint64, patience time.Duration) (*protocol.TailReply, error) {
+	sources := f.sources()
+	prompt, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if page := stream.Next(prompt, firstHealthy(sources), after); page != nil {
+		return page, nil
+	}
+	page, err := peers.Ask(ctx, sources, protocol.Tail, &protocol.TailRequest{After: after}, patience)
+	if best := firstHealthy(sources); err == nil && best != nil && logstream.IsCaughtUp(after, page) {
+		stream.Open(best, after+uint64(len(page.Batches)))
+	}
+	return page, err
+}
+
+// firstHealthy returns nil if no member is.
+func firstHealthy(members []*peers.Member) *peers.Member {
+	if i := slices.IndexFunc(members, func(m *peers.Member) bool { return m.State() == detector.Healthy }); i >= 0 {
+		return members[i]
+	}
+	return nil
 }
 
 // A decoder decodes batches on several cores, since one is too few for a busy log, and gives them to the loop in order.

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm/execute"
@@ -19,6 +21,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/codecache"
+	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
@@ -91,6 +94,7 @@ type forerunner struct {
 	codes     cache.Codes
 	core      *ahead.Forerunner
 	executors sync.Pool
+	lag       prometheus.Histogram
 
 	differences uint64 // that have been logged
 }
@@ -102,16 +106,22 @@ func start(ctx context.Context, env *node.Env, share int) *forerunner {
 	f.core = ahead.New(ahead.Config{Codes: f.codes, Cores: workers.Cores(), KeptBytes: keptBytes / share}, &f.Clock, f)
 	f.executors.New = func() any { return execute.NewIndependent(env.Cluster.ChainID) }
 	go f.Run(ctx, f.flush)
+	f.export()
 	protocol.Runs.HandleInline(env.Server, func(_ context.Context, request *protocol.RunsRequest, reply func(*protocol.RunsReply, error)) {
 		if len(request.Wanted) > protocol.MostRuns {
 			reply(nil, rpc.Errorf(rpc.Invalid, "%d runs are more than the %d that one request may name", len(request.Wanted), protocol.MostRuns))
 			return
 		}
+		asked := loop.Now()
 		f.Post(func() {
-			f.core.Ask(request, func(runs *protocol.RunsReply) { f.Later(func() { reply(runs, nil) }) }) // another core encodes it
+			f.core.Ask(request, func(runs *protocol.RunsReply) {
+				f.Later(func() { // another core encodes it
+					reply(runs, nil)
+					f.lag.Observe((loop.Now() - asked).Seconds())
+				})
+			})
 		})
 	})
-	f.export()
 	return f
 }
 

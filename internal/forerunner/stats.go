@@ -32,6 +32,10 @@ func (f *forerunner) export() {
 		}
 	})
 	f.env.MeasureLoop("forerunner", f.Busy)
+	f.lag = f.env.Metrics.NewHistogram(prometheus.HistogramOpts{
+		Name: "weft_forerunner_lag_seconds", Help: "How long finishers' requests have waited for its runs. It gives up at 50 ms.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 8),
+	})
 	gauge := func(name, help string, value func(status) float64) {
 		f.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_forerunner_" + name, Help: help}, func() float64 { return value(f.status()) })
 	}

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/logstream"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
@@ -27,6 +28,7 @@ func (r *Relay) serve() {
 		r.recent.follow(&poll{FollowRequest: request, since: time.Now(), shown: peers.CallerProof(ctx), reply: reply, old: old})
 	})
 	protocol.Tail.Handle(s, r.batches)
+	logstream.Serve(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)
 	protocol.Settlements.Handle(s, r.settlements)
 	protocol.Find.Handle(s, r.find)

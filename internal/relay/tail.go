@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/logstream"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
@@ -35,6 +36,7 @@ type tailer struct {
 	pageTime time.Duration   // how long the slowest of the last few pages took
 	ahead    []*peers.Member // the sources that have said Pruned in that row
 	due      atomic.Uint64   // a Seq that was saved a while ago: any good source has it
+	stream   logstream.Reader
 }
 
 // tail fetches batches: always if the relay stands alone, and otherwise to fill gaps.
@@ -80,7 +82,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 	call, cancel := limit(ctx, max(sourcePatience, 2*t.pageTime)+sourcePatience*time.Duration(rounds))
 	defer cancel()
 	due, began := t.due.Load(), time.Now()
-	reply, err := protocol.Tail.Call(call, source.Peer, &protocol.TailRequest{After: t.recent.end().Seq})
+	reply, err := t.nextPage(call, source, due)
 	var batches []*logstore.Batch
 	arrived := time.Now()
 	if err == nil {
@@ -112,6 +114,22 @@ func (t *tailer) fetch(ctx context.Context) error {
 	}
 	wait.For(ctx, retryPause)
 	return nil
+}
+
+// nextPage uses a stream for as long as the relay keeps up with its source. A reply without the batch that is due may have waited here, so it is asked for again.
+func (t *tailer) nextPage(ctx context.Context, source *peers.Member, due uint64) (*protocol.TailReply, error) {
+	after := t.recent.end().Seq
+	if reply := t.stream.Next(ctx, source, after); reply != nil && reply.End >= due {
+		return reply, nil
+	}
+	if t.stream.Close(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	reply, err := protocol.Tail.Call(ctx, source.Peer, &protocol.TailRequest{After: after})
+	if err == nil && t.standalone && logstream.IsCaughtUp(after, reply) {
+		t.stream.Open(source, after+uint64(len(reply.Batches)))
+	}
+	return reply, err
 }
 
 // shunned returns when the source failed, or zero if that was not lately.

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/logstream"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -51,10 +52,10 @@ func newStandIn(s *script) *standIn {
 // serve is the node.Role of the relay. It never says that it has more than it gives, so the forerunner leaves out nothing.
 func (in *standIn) serve(ctx context.Context, env *node.Env) error {
 	protocol.Latest.Handle(env.Server, func(context.Context, *protocol.None) (*protocol.Head, error) { return &protocol.Head{Seq: 1}, nil })
-	protocol.Tail.Handle(env.Server, func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
+	tail := func(_ context.Context, request *protocol.TailRequest) (*protocol.TailReply, error) {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		in.read = int(request.After)
+		in.read = max(in.read, int(request.After))
 		for in.changed.Broadcast(); in.saved <= int(request.After); {
 			in.changed.Wait()
 		}
@@ -63,7 +64,9 @@ func (in *standIn) serve(ctx context.Context, env *node.Env) error {
 			size += len(in.batches[end])
 		}
 		return &protocol.TailReply{Batches: in.batches[request.After:end], End: uint64(end)}, nil
-	})
+	}
+	protocol.Tail.Handle(env.Server, tail)
+	logstream.Serve(env.Server, tail)
 	<-ctx.Done()
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple ResultSum FollowRequest FollowFields TailRequest TailReply LastEntry
+//msgp:tuple ResultSum FollowRequest FollowFields TailRequest TailReply StreamRequest LastEntry
 //msgp:ignore FollowReply
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
@@ -20,6 +20,8 @@ var (
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
 	// Tail returns the next batches, waiting up to a second for the first.
 	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, forerunner, history, operator).Batched()
+	// Stream is Tail for a caller that keeps several requests open. See package logstream.
+	Stream = rpc.Define[StreamRequest, TailReply](151, "Stream", relay, forerunner, sequencer, history).Batched()
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, lane, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
@@ -148,6 +150,13 @@ type TailRequest struct {
 	After uint64
 	// OrOldest asks for the relay's oldest batches, which begin a block, if it has pruned the next.
 	OrOldest bool
+}
+
+// A StreamRequest asks for the batches after those in the reply to the request before it, which has the same ID.
+type StreamRequest struct {
+	ID    uint64
+	Turn  uint64 // counts a stream's requests from 0
+	After uint64 // the Seq after which the stream begins, and never 0
 }
 
 // A TailReply holds consecutive batches of a bounded size.

@@ -1,14 +1,20 @@
 package roles_test
 
 import (
+	"fmt"
+	"io"
 	"math/big"
+	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -125,4 +131,65 @@ func TestAForerunnerKeepsItsRunsWhileTheLogStandsStill(t *testing.T) {
 			t.Errorf("%s has state %d for the entry before the standstill, and %d for that after it", m.Name, before, after)
 		}
 	}
+}
+
+// A finisher hears of a position one trip after the leader has saved it, and its question takes another.
+// By then a forerunner has the entry, if it reads a sequencer. A relay between them adds a trip, unless it carries the forerunner.
+func TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow(t *testing.T) {
+	if clocktest.Run(t, TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow) {
+		return
+	}
+	const trip, payments = 2 * time.Millisecond, 300
+	for shape, late := range map[cluster.Shape]time.Duration{
+		{Sequencers: 3, Gateways: 1, Forerunners: 2}:            0,
+		{Sequencers: 3, Gateways: 1, Forerunners: 2, Relays: 1}: trip,
+		{Sequencers: 3, Gateways: 1, Relays: 2}:                 0,
+	} {
+		c := nodetest.New(t, shape)
+		c.File.SimulatedRTTMicros = 2 * trip.Microseconds()
+		for _, n := range c.File.Nodes {
+			c.Start(n.Name, roles.Run)
+		}
+		time.Sleep(3 * time.Second)
+		client, err := clocktest.DialRPC(c.File.URLs()[0])
+		must(t, err)
+		var paying sync.WaitGroup
+		for range payments {
+			key, err := crypto.GenerateKey()
+			must(t, err)
+			raw, err := types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), &types.LegacyTx{To: &common.Address{1}, Gas: 21_000}).MarshalBinary()
+			must(t, err)
+			paying.Go(func() {
+				if err := client.Call(nil, "eth_sendRawTransactionSync", hexutil.Bytes(raw)); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(trip / 2)
+		}
+		paying.Wait()
+		client.Close()
+		for _, n := range cluster.Forerunners(c.File.Nodes) {
+			if lag := meanLag(t, n); !(lag < (late + trip/2).Seconds()) {
+				t.Errorf("in %+v, finishers wait %.1f ms for %s", shape, 1e3*lag, n.Name)
+			}
+		}
+		for _, n := range c.File.Nodes {
+			c.Stop(n.Name)
+		}
+	}
+}
+
+// meanLag returns seconds, or NaN if the forerunner has not been asked.
+func meanLag(t *testing.T, n cluster.Node) float64 {
+	response, err := http.Get("http://" + n.Ops + "/metrics")
+	must(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	must(t, err)
+	var sum, count float64
+	_, rest, _ := strings.Cut(string(page), "\nweft_forerunner_lag_seconds_sum ")
+	_, err = fmt.Sscanf(rest, "%g\nweft_forerunner_lag_seconds_count %g", &sum, &count)
+	must(t, err)
+	t.Logf("%s: %.2f ms", n.Name, 1e3*sum/count)
+	return sum / count
 }
