@@ -61,6 +61,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
 - [Forerunners](forerunners.md): nodes without state that run the whole log, and three wrong guesses about what bounds them.
+- [What a receipt waits for its second run](the-second-runs-wait.md): long polls at two hops, and the stream that replaced them.
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
 - [Workers that never wait, and repairs that follow readers](lane-workers.md): what was built of it, and why it gives twice the rate and not five times.

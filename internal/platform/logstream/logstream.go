@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// A Reader keeps depth requests open. A busy log has a batch at most every 500 µs, so they last for a round trip of 3 ms or more.
-	depth = 6
+	// A Reader keeps depth requests open. A busy log has a batch at most every 500 µs, so they last for a round trip of 4 ms or more.
+	depth = 8
 	// A relay holds at most mostOpen requests of all streams.
 	mostOpen = 4096
 )
