@@ -1,6 +1,7 @@
 package evm
 
 import (
+	"errors"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,14 +21,19 @@ type Env struct {
 	Budget uint64
 	// NoDeploy fails a run that would leave new code. See ErrMayNotDeploy.
 	NoDeploy bool
+	// Expired fails a run before it begins. See ErrExpired.
+	Expired bool
 }
+
+// ErrExpired fails a run under Env.Expired. It uses its sender's nonce and LeastGas, applies no authorization, and reads no state that can change.
+var ErrExpired = errors.New("deadline passed")
 
 // NoLimit is a Budget that stops no run.
 const NoLimit = math.MaxUint64
 
 // EnvOf returns the Env in which an entry runs.
 func EnvOf(p *entry.Place) Env {
-	return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry, NoDeploy: p.NoDeploy}
+	return Env{Block: p.Block, Time: p.Time, Ancestry: p.Ancestry, NoDeploy: p.NoDeploy, Expired: p.Expired}
 }
 
 func (e *Env) mix() common.Hash {

@@ -253,7 +253,7 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 		context.StateDB = observedWorld{&m.world}
 		hooks.OnTxStart(context, tx, msg.From)
 	}
-	result, invalid := m.apply(msg)
+	result, invalid := m.apply(env, msg)
 	if invalid != nil {
 		result = &Result{Err: invalid}
 	}
@@ -265,15 +265,19 @@ func (m *Machine) Trace(env Env, msg *Message, state State, hooks *tracing.Hooks
 }
 
 // apply returns an error only for a message that Check would have refused.
-func (m *Machine) apply(msg *Message) (*Result, error) {
+func (m *Machine) apply(env Env, msg *Message) (*Result, error) {
 	opensBlock := msg.To != nil && m.world.isEmitter(msg.To)
 	if msg.From == entry.SystemAddress && !msg.Call && !opensBlock { // only a trace of a block has these
 		m.emitFrame(msg, nil)
 		return &Result{}, nil
 	}
+	if env.Expired {
+		m.world.noteSent(msg)
+		return m.failUnstarted(msg, ErrExpired)
+	}
 	m.authorize(msg)
 	if !m.world.admit(msg) {
-		return m.failUnfunded(msg)
+		return m.failUnstarted(msg, ErrInsufficientFunds)
 	}
 	var free uint256.Int
 	call := core.Message{
@@ -296,14 +300,14 @@ func (m *Machine) apply(msg *Message) (*Result, error) {
 	return &Result{Err: ran.Err, GasUsed: ran.UsedGas, PeakGas: ran.MaxUsedGas, Output: ran.ReturnData}, nil
 }
 
-func (m *Machine) failUnfunded(msg *Message) (*Result, error) {
+func (m *Machine) failUnstarted(msg *Message, why error) (*Result, error) {
 	gas, err := LeastGas(msg)
 	if err != nil {
 		return nil, err
 	}
 	m.world.senderNonce++ // for a tracer of state
-	m.emitFrame(msg, ErrInsufficientFunds)
-	return &Result{Err: ErrInsufficientFunds, GasUsed: gas, PeakGas: gas}, nil
+	m.emitFrame(msg, why)
+	return &Result{Err: why, GasUsed: gas, PeakGas: gas}, nil
 }
 
 // emitFrame is for a message that runs no code: tracers expect every transaction to have a top frame.

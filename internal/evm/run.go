@@ -32,7 +32,7 @@ func (m *Machine) Run(env Env, msg *Message, state State) *Result { return m.run
 
 // run is Run, and records a slice unless recorded is nil. A run that leaves no slice then has no result.
 func (m *Machine) run(env Env, msg *Message, state State, recorded *cells) *Result {
-	if m.Interprets || !m.traces.On() {
+	if m.Interprets || env.Expired || !m.traces.On() {
 		if recorded != nil {
 			return nil
 		}

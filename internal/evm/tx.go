@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -152,6 +153,24 @@ func IsUnprotected(raw []byte) bool {
 	}
 	v := f.uint64()
 	return f.err == nil && (v == 27 || v == 28 || v <= 1)
+}
+
+// Prices returns the fee cap and the tip of a transaction that has passed Check.
+func Prices(raw []byte) (feeCap, tip uint256.Int) {
+	var f fields
+	isTyped := raw[0] <= 0x7f
+	if isTyped {
+		f.rest, _, f.err = rlp.SplitList(raw[1:])
+		f.bytes(32) // chain ID
+	} else {
+		f.rest, _, f.err = rlp.SplitList(raw)
+	}
+	f.uint64() // nonce
+	feeCap = *tip.SetBytes(f.bytes(32))
+	if isTyped && raw[0] >= types.DynamicFeeTxType {
+		feeCap.SetBytes(f.bytes(32))
+	}
+	return feeCap, tip
 }
 
 // fields reads the elements of an RLP list, and yields zeros once it has failed.

@@ -278,10 +278,14 @@ func (w *world) hasLocalNonce(a common.Address) bool {
 // admit marks that the sender has sent, and reports whether it has the message's value.
 // It precedes every snapshot, so no revert undoes it.
 func (w *world) admit(msg *Message) bool {
+	w.noteSent(msg)
+	return msg.Value.IsZero() || !w.balance(msg.From).Lt(&msg.Value)
+}
+
+func (w *world) noteSent(msg *Message) {
 	if msg.Nonce == 0 && !msg.Call {
 		w.fetch(&w.account(w.sender).nonce, w.sender, entry.Nonce).After = common.Hash{31: 1}
 	}
-	return msg.Value.IsZero() || !w.balance(msg.From).Lt(&msg.Value)
 }
 
 func (w *world) has(a common.Address, f flags) bool { return w.account(a).flags&f != 0 }

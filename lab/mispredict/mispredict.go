@@ -24,6 +24,15 @@ func Submit(ctx context.Context, clusterFile string, raw []byte) error {
 
 // SubmitFor is Submit for a transaction that a team pays for.
 func SubmitFor(ctx context.Context, clusterFile, team string, raw []byte) error {
+	return submit(ctx, clusterFile, protocol.Submission{Payer: protocol.Payer{Team: team}}, raw)
+}
+
+// SubmitBy is Submit for a transaction with a deadline.
+func SubmitBy(ctx context.Context, clusterFile string, deadline entry.Deadline, raw []byte) error {
+	return submit(ctx, clusterFile, protocol.Submission{Deadline: deadline}, raw)
+}
+
+func submit(ctx context.Context, clusterFile string, s protocol.Submission, raw []byte) error {
 	tx := new(types.Transaction)
 	if err := tx.UnmarshalBinary(raw); err != nil {
 		return err
@@ -44,8 +53,8 @@ func SubmitFor(ctx context.Context, clusterFile, team string, raw []byte) error 
 	network := peers.New(file, name, identity)
 	defer network.Close()
 
-	attempt := entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
-	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{{Attempt: attempt, Payer: protocol.Payer{Team: team}}}}
+	s.Attempt = entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
+	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{s}}
 	reply, _, err := peers.AskLeader(ctx, network, protocol.Submit, request)
 	if err != nil {
 		return err

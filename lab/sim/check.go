@@ -55,6 +55,7 @@ func (w *world) check() {
 	w.checkAnswers(positions)
 	w.checkLogIndices()
 	w.checkDeployments()
+	w.checkDeadlines()
 	w.checkForerunners()
 	for _, s := range w.log.settled {
 		if o := w.history.outcomes[s.Position]; s.GasUsed != o.GasUsed || !o.Checksums().Match(&s) {
@@ -182,7 +183,7 @@ func (w *world) replayOnOracle(facts []fact) (final state, positions map[common.
 		msg := messageOf(&evm.Message{From: e.Sender, To: tx.To(), Nonce: tx.Nonce(), Gas: tx.Gas(), Data: tx.Data()})
 		msg.Value.SetFromBig(tx.Value())
 		msg.SetCodeAuthorizations = tx.SetCodeAuthorizations()
-		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
+		want, err := oracle.Apply(msg, verify.Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy, Expired: e.Deadline.HasPassed(e.Block, e.Time)})
 		if got := verify.ReceiptOf(&msg, o); err != nil || got != want {
 			failf("P2: position %d is %v; the oracle says %v, %v", e.Position, got, want, err)
 		}

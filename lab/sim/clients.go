@@ -20,10 +20,11 @@ import (
 // The clients share one node, which never fails.
 type clients struct {
 	*node
-	mix      *mix
-	gateways []*gateway     // that they send to
-	open     int            // requests without an answer
-	latest   entry.Position // the highest in any receipt
+	mix       *mix
+	gateways  []*gateway     // that they send to
+	open      int            // requests without an answer
+	latest    entry.Position // the highest in any receipt
+	deadlines map[*evm.Tx]entry.Deadline
 }
 
 // A sender is an account, and the habits of the client that sends for it.
@@ -37,6 +38,7 @@ type sender struct {
 // A submission is one arrival of a transaction at a gateway, and the answer if there was one.
 type submission struct {
 	tx      *evm.Tx
+	runBy   entry.Deadline
 	arrived time.Duration
 	saved   bool // the transaction was in the log by then
 	outcome *entry.Outcome
@@ -57,7 +59,7 @@ func (c *clients) at(when time.Duration, request func()) {
 func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 	w, g := c.w, pick(c.w, s.gateways)
 	answer, _ := call(c.node, g.node, s.patience, func(reply func(*submission, status)) {
-		sub := &submission{tx: tx, arrived: w.now, saved: w.log.attempts[tx.Hash] != nil}
+		sub := &submission{tx: tx, runBy: c.deadlines[tx], arrived: w.now, saved: w.log.attempts[tx.Hash] != nil}
 		logEnd := w.log.last()
 		w.history.submissions = append(w.history.submissions, sub)
 		w.note("transaction arrives", g, "sender", s.account, "nonce", tx.Nonce, tx.Hash)
@@ -65,7 +67,7 @@ func (c *clients) submit(s *sender, tx *evm.Tx) *submission {
 		must(err)
 		unchecked.Hash = tx.Hash
 		done := false
-		r := &txpool.Request{Tx: unchecked, Client: s.client, Done: func(result txpool.Result, err error) {
+		r := &txpool.Request{Tx: unchecked, Client: s.client, RunBy: sub.runBy, Done: func(result txpool.Result, err error) {
 			if done || err == nil && result.Place.Position != result.Outcome.Position || result.Saved && w.log.attempts[tx.Hash] == nil {
 				failf("P1: %v answers twice, or wrongly: %+v, %v", g, result, err)
 			}
@@ -101,7 +103,7 @@ func (c *clients) send(s *sender, tx *evm.Tx) {
 				return
 			}
 			mayRetry := sub.refusal.Retry || sub.refusal.Gap
-			if mayRetry {
+			if mayRetry || strings.HasPrefix(sub.refusal.Message, "replace") { // or two rivals would outbid each other without end
 				c.sleep(w.between(0, 400*ms))
 			}
 			if !mayRetry || w.chance(0.5) {

@@ -38,7 +38,12 @@ func (c *clients) planWallets(start time.Duration) {
 				tx.To = &addresses[wallet]
 			}
 		}, list...)
-		c.at(at+w.between(0, pick(w, []time.Duration{0, 5 * ms, 20 * ms})), func() { c.send(s, tx) })
+		c.at(at+w.between(0, pick(w, []time.Duration{0, 5 * ms, 20 * ms})), func() {
+			if hasMakers(w.report.Seed) {
+				c.withDeadline(tx)
+			}
+			c.send(s, tx)
+		})
 	}
 	gap := pick(w, []time.Duration{2 * ms, 30 * ms, 200 * ms})
 	for nonce := range uint64(nonces) {

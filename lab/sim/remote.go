@@ -119,6 +119,7 @@ var statusMarks = map[protocol.Status]string{
 	protocol.OtherBlock: "is for another block", protocol.Spoiled: "follows one that has no position",
 	protocol.Inexact: "must be exact", protocol.Full: "finds the log full",
 	protocol.OtherDelegations: "has assumed other delegations", protocol.NonceHeld: "waits for a nonce that is held",
+	protocol.TooLate: "is too late", protocol.NotExpired: "expires by a deadline that does not bind",
 }
 
 func (o remote) Submit(request *protocol.SubmitRequest, done func(*protocol.SubmitReply, bool, error)) {

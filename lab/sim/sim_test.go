@@ -50,6 +50,7 @@ func TestSeeds(t *testing.T) {
 		"submission is a duplicate", "submission has a used nonce", "submission needs its code",
 		"submission follows a gap", "submission follows one that has no position", "submission is for another block",
 		"submission went unanswered", "fault: an unanswered submission arrives late",
+		"submission is too late", "saved transaction expires", "predicted retry expires", "refusal: deadline passed", "refusal: replaced", "refusal: replacement transaction underpriced",
 		"submission must be exact", "crowded log takes a transaction", "pool loads a page", "passer-by is served",
 		"forerunner runs an entry", "forerunner runs a heavy entry", "forerunner skips an entry", "forerunner finds an entry settled before its turn",
 		"forerunner leaves out a backlog", "forerunner gives up on its queue", "forerunner corrects itself", "forerunner fetches code",

@@ -7,12 +7,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
 func (c *clients) start(w *world) {
 	c.node, c.mix = w.newNode("clients", nil), newMix(w)
-	c.up, c.gateways = true, w.gateways
+	c.up, c.gateways, c.deadlines = true, w.gateways, map[*evm.Tx]entry.Deadline{}
 }
 
 // planTraffic has always the regulars, and some of what is hardest for a gateway.
@@ -46,6 +48,9 @@ func (c *clients) planTraffic() {
 	}
 	if hasWallets(w.report.Seed) {
 		c.planWallets(rush)
+	}
+	if hasMakers(w.report.Seed) {
+		c.planMakers(rush)
 	}
 }
 

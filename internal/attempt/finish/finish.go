@@ -71,6 +71,9 @@ type Attempt struct {
 	// Helper is the gateway whose results of precompiles this process has taken for the transaction, if any. See evm.Remember.
 	Helper string
 	Payer  protocol.Payer
+	// Deadline and Expires are those of protocol.Submission.
+	Deadline entry.Deadline
+	Expires  bool
 
 	Claims   entry.Claims
 	Inputs   []common.Hash // as predicted, for each claim; or nil, and then no key is blamed if it is void

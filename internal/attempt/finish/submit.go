@@ -181,7 +181,7 @@ func (f *Finisher) sendRequest() {
 }
 
 func (a *Attempt) submission() protocol.Submission {
-	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent, Payer: a.Payer}
+	s := protocol.Submission{Replaces: a.Replaces, Tag: a.tag, Time: a.Time, Ancestry: a.Ancestry, Independent: a.Independent, Payer: a.Payer, Deadline: a.Deadline, Expires: a.Expires}
 	s.Attempt = entry.Attempt{Hash: a.Tx.Hash, Sender: a.Tx.From, Nonce: a.Tx.Nonce, Raw: a.Tx.Raw, Claims: a.Claims, GasClaim: a.GasClaim, LogClaim: a.LogClaim, Delegations: a.Tx.Delegations}
 	s.Speculative, s.NotBefore = a.AnyBlock || a.Inputs == nil, a.NotBefore
 	for i := 0; i < len(a.Claims) && !s.Speculative; i++ {

@@ -233,11 +233,16 @@ func (s *state) Code(address common.Address, hash common.Hash) ([]byte, bool) {
 // as a reentrancy guard is, was only read: otherwise all of a router's users would depend on each other.
 func Writes(a *evm.Access) bool { return a.After != a.Before }
 
+// FirstSendClaim returns the claim that every attempt at a nonce 0 needs. See isFirstSend.
+func FirstSendClaim(tx *evm.Tx) entry.Claim {
+	return entry.Claim{Key: entry.Key{Address: tx.From, Kind: entry.Nonce}, Write: true, Witness: entry.Witness{AsOf: entry.Forever}}
+}
+
 func (r *Run) claimFirstSend(tx *evm.Tx) {
 	accesses := r.Result.Accesses
 	for i := 0; tx.Nonce == 0 && i < len(accesses); i++ {
 		if k := accesses[i].Key; isFirstSend(tx, &k) {
-			r.Extra = append(r.Extra, entry.Claim{Key: k, Write: true, Witness: entry.Witness{AsOf: entry.Forever}})
+			r.Extra = append(r.Extra, FirstSendClaim(tx))
 			r.firstSend = new(accesses[i])
 			r.Result.Accesses = slices.Delete(accesses, i, i+1)
 			return

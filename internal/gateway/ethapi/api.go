@@ -29,13 +29,14 @@ import (
 	"weft.dev/weft/internal/gateway/subscriptions"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/peers"
 )
 
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
-	Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error))
+	Receive(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
 	Unfinished(client string) []txpool.Unfinished
 	Grown() <-chan struct{}
@@ -166,7 +167,7 @@ func (b *Backend) API(others ...Namespaces) (jsonrpc.API, error) {
 		Patience:  pollPatience,
 		Reads:     reads,
 		Streamed:  streamed,
-		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionSync": b.sendRawSync},
+		Sends:     map[string]jsonrpc.Send{"eth_sendRawTransaction": b.sendRaw, "eth_sendRawTransactionConditional": b.sendRawConditional, "eth_sendRawTransactionSync": b.sendRawSync},
 		Subscribe: b.subscribe,
 		Work:      b.Work,
 	}, nil

@@ -75,6 +75,9 @@ func (r Receipt) AppendJSON(b []byte) []byte {
 	if place.NoDeploy && outcome.Verdict == entry.Reverted && outcome.GasUsed == tx.Gas { // perhaps for that reason, which a replay must know
 		b = append(b, `,"mayDeploy":false`...)
 	}
+	if place.Expired {
+		b = append(b, `,"expired":true`...)
+	}
 	b = append(b, `,"effectiveGasPrice":"0x0","logs":[`...)
 	var bloom types.Bloom
 	for i := range outcome.Logs {

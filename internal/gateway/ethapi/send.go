@@ -44,26 +44,69 @@ const (
 	codeForgotten    = 8 // see txpool.ErrForgotten
 )
 
+// codeRejected is what Arbitrum answers if a condition is not met.
+const codeRejected = -32003
+
+// Each refusal ends with one of these, which says whether the same bytes can ever run.
+const (
+	final            = " (final)"
+	finalForDeadline = " (final for this deadline)"
+	notFinal         = " (not final)"
+)
+
+func wordsOf(refusal *protocol.Refusal) string {
+	switch {
+	case refusal.Used:
+		return refusal.Message + final
+	case refusal.Expired:
+		return refusal.Message + finalForDeadline
+	}
+	return refusal.Message + notFinal
+}
+
 // sendRaw is eth_sendRawTransaction.
-//
-// It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that no
-// gateway had given the receipt when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
-// As a rule the proof is that the transaction got its position during the call. Only without that are the other gateways asked.
 func (b *Backend) sendRaw(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
 	raw, err := rawTransaction(params, 1)
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	b.sendForHash(ctx, raw, entry.Deadline{}, done)
+}
+
+// sendRawConditional is eth_sendRawTransactionConditional.
+func (b *Backend) sendRawConditional(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
+	raw, err := rawTransaction(params, 2)
+	var runBy entry.Deadline
+	if err == nil && len(params) < 2 {
+		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "missing value for required argument 1")
+	} else if err == nil {
+		runBy, err = deadlineIn(params, 1)
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	b.sendForHash(ctx, raw, runBy, done)
+}
+
+// sendForHash is the rest of those two.
+//
+// It gives the hash only with a final outcome, so whatever is sent afterwards runs later. And it gives the hash only with proof that no
+// gateway had given the receipt when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
+// As a rule the proof is that the transaction got its position during the call. Only without that are the other gateways asked.
+func (b *Backend) sendForHash(ctx context.Context, raw []byte, runBy entry.Deadline, done func(jsonrpc.Result, error)) {
 	began, start := time.Now(), b.askForLogEnd()
-	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, runBy, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
-			done(nil, err)
+			done(nil, fmt.Errorf("%w"+final, err))
 		case refused && refusal.Retry:
-			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", refusal.Message))
+			done(nil, jsonrpc.Errorf(jsonrpc.LimitExceeded, "%s", wordsOf(refusal)))
+		case refused && refusal.Expired:
+			done(nil, jsonrpc.Errorf(codeRejected, "%s", wordsOf(refusal)))
 		case refused:
-			done(nil, refusal)
+			done(nil, errors.New(wordsOf(refusal)))
 		case errors.Is(err, txpool.ErrForgotten):
 			done(nil, forgotten(result))
 		case err != nil:
@@ -119,23 +162,27 @@ func forgotten(result txpool.Result) error {
 
 // sendRawSync is eth_sendRawTransactionSync.
 func (b *Backend) sendRawSync(ctx context.Context, params []gjson.Result, done func(jsonrpc.Result, error)) {
-	raw, err := rawTransaction(params, 2)
+	raw, err := rawTransaction(params, 3)
 	var wait time.Duration
+	var runBy entry.Deadline
 	if err == nil {
 		wait, err = patience(params[1:])
+	}
+	if err == nil && len(params) > 2 {
+		runBy, err = deadlineIn(params, 2)
 	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	b.pipeline.Receive(countIfMissed(ctx), raw, wait, func(result txpool.Result, err error) {
+	b.pipeline.Receive(countIfMissed(ctx), raw, wait, runBy, func(result txpool.Result, err error) {
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
-			done(nil, jsonrpc.Errorf(codeRefused, "%v", err))
+			done(nil, jsonrpc.Errorf(codeRefused, "%v"+final, err))
 		case refused && refusal.Gap:
-			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: refusal.Message, Data: hexutil.Uint64(refusal.Next)})
+			done(nil, &jsonrpc.Error{Code: codeNonceGap, Message: wordsOf(refusal), Data: hexutil.Uint64(refusal.Next)})
 		case refused:
-			done(nil, &jsonrpc.Error{Code: codeRefused, Message: refusal.Message, Data: result.Tx.Hash})
+			done(nil, &jsonrpc.Error{Code: codeRefused, Message: wordsOf(refusal), Data: result.Tx.Hash})
 		case errors.Is(err, txpool.ErrForgotten):
 			done(nil, forgotten(result))
 		case err != nil:
@@ -210,6 +257,33 @@ func patience(params []gjson.Result) (time.Duration, error) {
 	}
 	return time.Duration(min(uint64(ms), uint64(maxSyncWait.Milliseconds()))) * time.Millisecond, nil
 }
+
+// deadlineIn reads the conditions of a send, which have Arbitrum's names. A condition that Weft would not enforce is an error, unless it is empty.
+func deadlineIn(params []gjson.Result, argument int) (deadline entry.Deadline, err error) {
+	conditions := params[argument]
+	if conditions.Type != gjson.Null && !conditions.IsObject() {
+		return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: want an object with timestampMax or blockNumberMax", argument)
+	}
+	bounds := map[string]*uint64{"timestampMax": &deadline.Time, "blockNumberMax": &deadline.Block}
+	for name, value := range conditions.ForEach {
+		var last math.HexOrDecimal64
+		switch bound := bounds[name.Str]; {
+		case value.Type == gjson.Null, name.Str == "knownAccounts" && value.IsObject() && !value.Get("*").Exists():
+		case bound == nil:
+			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: condition %.40q is not supported: only timestampMax and blockNumberMax are", argument, name.Str)
+		case value.Raw == `""` || last.UnmarshalJSON([]byte(value.Raw)) != nil:
+			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: %s must be a whole number of at most 64 bits", argument, name.Str)
+		case name.Str == "timestampMax" && last > leastMilliseconds && last < mostMilliseconds:
+			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: timestampMax is in seconds, and %d seems to be in milliseconds", argument, last)
+		default:
+			*bound = uint64(last) + 1 // the largest number becomes 0, which is no bound
+		}
+	}
+	return deadline, nil
+}
+
+// The present time in milliseconds is between these. Taken for seconds, it would let an order that was meant to expire run at any time.
+const leastMilliseconds, mostMilliseconds = 1e12, 1e13
 
 // unknown is the answer to a send that has neither a receipt nor a refusal.
 func unknown(result txpool.Result, cause error) *jsonrpc.Error {

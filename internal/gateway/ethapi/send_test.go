@@ -25,7 +25,7 @@ import (
 // loudPipeline ends every transaction at once, with an event of some size.
 type loudPipeline struct{ eventBytes int }
 
-func (p loudPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done func(txpool.Result, error)) {
+func (p loudPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, _ entry.Deadline, done func(txpool.Result, error)) {
 	outcome := &entry.Outcome{Verdict: entry.Committed, Logs: []entry.Log{{Data: make([]byte, p.eventBytes)}}}
 	done(txpool.Result{Tx: &evm.Tx{Raw: []byte{2}}, Outcome: outcome, Saved: true, IsNew: true}, nil)
 }
@@ -69,8 +69,8 @@ func TestALargeReceiptCountsAsManyCalls(t *testing.T) {
 // slowPipeline has the outcome only after its caller's time is up.
 type slowPipeline struct{ loudPipeline }
 
-func (p slowPipeline) Receive(ctx context.Context, raw []byte, wait time.Duration, done func(txpool.Result, error)) {
-	p.loudPipeline.Receive(ctx, raw, wait, func(result txpool.Result, _ error) {
+func (p slowPipeline) Receive(ctx context.Context, raw []byte, wait time.Duration, runBy entry.Deadline, done func(txpool.Result, error)) {
+	p.loudPipeline.Receive(ctx, raw, wait, runBy, func(result txpool.Result, _ error) {
 		done(txpool.Result{Tx: result.Tx}, context.DeadlineExceeded)
 		if missed := share.Missed(ctx); missed != nil {
 			missed(result.Outcome)
@@ -105,7 +105,7 @@ func TestALargeReceiptThatIsMissedCountsAsManyCallsToo(t *testing.T) {
 
 type fullPipeline struct{ loudPipeline }
 
-func (fullPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, done func(txpool.Result, error)) {
+func (fullPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, _ entry.Deadline, done func(txpool.Result, error)) {
 	done(txpool.Result{Tx: new(evm.Tx), RetryAfter: time.Minute}, txpool.ErrFull)
 }
 

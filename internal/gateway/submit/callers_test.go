@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/clocktest"
 )
 
@@ -20,13 +21,13 @@ func TestAllCallsOfACallerThatLeavesEnd(t *testing.T) {
 	const calls = 2000
 	ctx, _, p := start(t, nil)
 	raw, stays := call(addressIn(1), nil), make(chan error, 1)
-	p.Receive(ctx, raw, 0, func(_ txpool.Result, err error) { stays <- err })
+	p.Receive(ctx, raw, 0, entry.Deadline{}, func(_ txpool.Result, err error) { stays <- err })
 
 	socket, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	ended := make(chan error, calls)
 	for i := range calls {
-		if p.Receive(socket, raw, 0, func(_ txpool.Result, err error) { ended <- err }); i == calls/2 {
+		if p.Receive(socket, raw, 0, entry.Deadline{}, func(_ txpool.Result, err error) { ended <- err }); i == calls/2 {
 			hangUp()
 		}
 	}
@@ -52,7 +53,7 @@ func TestOneClientsManyAnswersHoldUpNoOthers(t *testing.T) {
 	var greedy sync.WaitGroup
 	for range 100 {
 		greedy.Add(1)
-		p.Receive(identity.With(ctx, "192.0.2.1"), raw, 0, func(txpool.Result, error) {
+		p.Receive(identity.With(ctx, "192.0.2.1"), raw, 0, entry.Deadline{}, func(txpool.Result, error) {
 			defer greedy.Done()
 			select {
 			case <-other:
@@ -63,7 +64,7 @@ func TestOneClientsManyAnswersHoldUpNoOthers(t *testing.T) {
 	if _, err := p.Send(identity.With(ctx, "192.0.2.1"), call(addressIn(0), nil)); err != nil { // so those have reached the pool
 		t.Fatal(err)
 	}
-	p.Receive(identity.With(ctx, "192.0.2.2"), raw, 0, func(txpool.Result, error) { close(other) })
+	p.Receive(identity.With(ctx, "192.0.2.2"), raw, 0, entry.Deadline{}, func(txpool.Result, error) { close(other) })
 	c.Start("host-1-0", host.Run)
 	if greedy.Wait(); ctx.Err() != nil {
 		t.Error("the other client was not answered")

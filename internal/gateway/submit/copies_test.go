@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node"
@@ -67,7 +68,7 @@ func TestAGatewayOwnsUpToACopyThatItIsStillAskingAbout(t *testing.T) {
 	}
 	p, ask := startUnanswered(t)
 	raw := call(addressIn(0), nil)
-	p.Receive(share.WithUnread(t.Context(), time.Second), raw, 0, func(txpool.Result, error) {})
+	p.Receive(share.WithUnread(t.Context(), time.Second), raw, 0, entry.Deadline{}, func(txpool.Result, error) {})
 	if hash := crypto.Keccak256Hash(raw); !slices.Contains(ask(hash).Held, hash) {
 		t.Error("it says that it has no copy")
 	}
@@ -81,7 +82,7 @@ func TestAGatewayOwnsUpToACopyInItsIntake(t *testing.T) {
 	raw, resume := call(addressIn(0), nil), make(chan struct{})
 	p.Stall(resume)
 	p.Crowd(identity.Of(t.Context()))
-	p.Receive(t.Context(), raw, 0, func(txpool.Result, error) {})
+	p.Receive(t.Context(), raw, 0, entry.Deadline{}, func(txpool.Result, error) {})
 	time.AfterFunc(100*time.Millisecond, func() { close(resume) })
 	if hash := crypto.Keccak256Hash(raw); !slices.Contains(ask(hash).Held, hash) {
 		t.Error("it says that it has no copy")

@@ -110,7 +110,7 @@ func behindAHungGroup(t *testing.T, test func(context.Context, *testing.T, *node
 			c.Stop("host-1-0")
 			c.Start("host-1-0", answerOnlyPings)
 			time.Sleep(after - time.Since(began))
-			p.Receive(ctx, callFromGroup(0, app), 0, func(txpool.Result, error) {})
+			p.Receive(ctx, callFromGroup(0, app), 0, entry.Deadline{}, func(txpool.Result, error) {})
 			time.Sleep(placing)
 
 			ctx, cancel := context.WithTimeout(ctx, 20*time.Second)

@@ -139,7 +139,7 @@ func (g guide) Load(client string, address common.Address) {
 
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
 // as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
-func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, done func(txpool.Result, error)) {
+func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, done func(txpool.Result, error)) {
 	tx, err := evm.Skim(raw)
 	checked := err != nil || len(raw) > evm.MaxTxBytes
 	if checked { // which finds the words that clients expect
@@ -149,7 +149,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 		}
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, RunBy: runBy, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
 	c.home = p.shards[p.pools.Home(tx.Hash)]
 	p.unlessRefusedElsewhere(ctx, c)
@@ -158,7 +158,7 @@ func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Durati
 // Send is Receive for a caller that waits.
 func (p *Pipeline) Send(ctx context.Context, raw []byte) (result txpool.Result, err error) {
 	done := make(chan struct{})
-	p.Receive(ctx, raw, 0, func(r txpool.Result, e error) {
+	p.Receive(ctx, raw, 0, entry.Deadline{}, func(r txpool.Result, e error) {
 		result, err = r, e
 		close(done)
 	})

@@ -99,7 +99,7 @@ func TestAGroupThatAnswersOnlyPingsHoldsUpNoOther(t *testing.T) {
 	c.Start("host-1-0", answerOnlyPings)
 	ended := make(chan error, crowd)
 	for range crowd {
-		p.Receive(ctx, call(addressIn(1), nil), 0, func(_ txpool.Result, err error) { ended <- err })
+		p.Receive(ctx, call(addressIn(1), nil), 0, entry.Deadline{}, func(_ txpool.Result, err error) { ended <- err })
 	}
 	if _, err := p.Send(ctx, call(addressIn(0), nil)); err != nil {
 		t.Fatalf("a transaction that needs only group 0: %v", err)
@@ -166,7 +166,7 @@ func writePastAHungGroup(t *testing.T, memory int, leads bool) bool {
 	c.Start("host-1-0", answerOnlyPings)
 	time.Sleep(500 * time.Millisecond) // for the gateway to connect again
 	ended := make(chan txpool.Result, 1)
-	p.Receive(ctx, call(app, nil), 0, func(result txpool.Result, _ error) { ended <- result })
+	p.Receive(ctx, call(app, nil), 0, entry.Deadline{}, func(result txpool.Result, _ error) { ended <- result })
 	time.Sleep(100 * time.Millisecond)
 	status, _ := p.Status()
 	if _, err := p.Send(ctx, call(counter, nil)); err != nil {
@@ -188,7 +188,7 @@ func TestNothingOversizedIsKept(t *testing.T) {
 	}
 	ctx, _, p := start(t, nil)
 	var err error
-	p.Receive(ctx, call(addressIn(1), make([]byte, evm.MaxTxBytes)), 0, func(_ txpool.Result, e error) { err = e })
+	p.Receive(ctx, call(addressIn(1), make([]byte, evm.MaxTxBytes)), 0, entry.Deadline{}, func(_ txpool.Result, e error) { err = e })
 	if !errors.As(err, new(txpool.Invalid)) {
 		t.Errorf("bytes that can never run were not turned away at once: %v", err)
 	}

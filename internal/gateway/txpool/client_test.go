@@ -88,7 +88,7 @@ func (g *gateway) takeFrom(client string, tx *evm.Tx) *submission {
 func (g *gateway) takeWithKey(client string, key protocol.APIKeyID, tx *evm.Tx) *submission {
 	n := g.n
 	s, logEnd := &submission{n: n, gateway: g, tx: tx, sentAt: n.now}, entry.Position(len(n.log))
-	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Unread: g.unread, Done: func(result txpool.Result, err error) {
+	s.request = txpool.Request{Tx: tx, Client: client, Key: key, Unread: g.unread, RunBy: g.runBy, Done: func(result txpool.Result, err error) {
 		if s.answered {
 			n.Errorf("a second answer: %v", err)
 		}

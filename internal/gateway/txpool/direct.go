@@ -34,7 +34,7 @@ func (p *Pool) submit(j *job) {
 	} else if j.nature.wasStale {
 		j.resubmittedBytes = len(j.tx.Raw) + keyBytes*len(d.Reads)
 	}
-	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer}
+	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer, Deadline: j.runBy}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
 	a.Independent = !j.nature.heavy && !j.nature.skipsLane // a heavy job has nowhere else to go
@@ -55,6 +55,19 @@ func (p *Pool) submit(j *job) {
 	}
 	p.setState(j, submitted)
 	j.timeline.Predicted, j.timeline.Submitted, j.timeline.InLane = p.age(j), p.age(j), false
+	j.noteSent()
+	p.finisher.Submit(a)
+}
+
+// submitExpired ends a saved job whose deadline has passed. Its entry reads nothing, so that waits for no group and no lane.
+func (p *Pool) submitExpired(j *job) {
+	p.setState(j, checking) // which gives up its run and its credit
+	a := &finish.Attempt{Tx: j.tx, Owner: j, Replaces: j.replaces, Expires: true}
+	if j.tx.Nonce == 0 {
+		a.Claims = entry.Claims{predict.FirstSendClaim(j.tx)}
+	}
+	a.Inputs = make([]common.Hash, len(a.Claims))
+	p.setState(j, submitted)
 	j.noteSent()
 	p.finisher.Submit(a)
 }
@@ -223,6 +236,9 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		p.rest(j, forAuthority)
 	case protocol.Revoked:
 		p.keyRevoked(j)
+	case protocol.NotExpired: // the deadline was only a resend's
+		j.runBy = entry.Deadline{}
+		p.tryAgain(j)
 	case protocol.BlockFull:
 		p.restFor(j, forBlock, entry.BlockInterval)
 	case protocol.Full:

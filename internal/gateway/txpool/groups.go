@@ -96,6 +96,7 @@ func (p *Pool) awaitGroup(j *job, id entry.Group) {
 	j.rank = max(j.rank, j.timeline.Arrived) // a copy with the rank of its original would later race that to the lane
 	p.enqueue(j, awaitingGroup, p.parked.groups[i].queue, 0)
 	p.watchSender(j.sender)
+	p.bidSoon(j)
 	p.trimRivals(j.sender, j.tx.Nonce)
 }
 

@@ -75,7 +75,7 @@ func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool
 		all.clients = append(all.clients, c)
 	}
 	s := &stored{raw: r.Tx.Raw, hash: r.Tx.Hash, tag: tag, key: r.Key, unread: r.Unread, client: c}
-	all.byTag[tag] = s
+	s.runBy, all.byTag[tag] = r.RunBy, s
 	heap.Push(&c.inbox, ranked{rank, s})
 	p.room.AddStored(&c.footprint, storedBytes+len(s.raw))
 	p.announce(s.hash, rank, true)
@@ -136,7 +136,7 @@ func (p *Pool) makeJob(s *stored, rank time.Duration) {
 	if j == nil {
 		j = newJob(tx, s.tag, rank, rank)
 		j.key, j.mayMissClient, j.missed, j.isAnnounced, j.nature.isCopy = s.key, s.mayMissClient, s.missed, true, p.isOrdered(s.hash, s.tag)
-		j.unread, j.wish = s.unread, s.wish
+		j.unread, j.wish, j.runBy = s.unread, s.wish, s.runBy
 		p.add(j, s.client)
 		p.wake(j)
 	}

@@ -2,7 +2,6 @@ package txpool
 
 import (
 	"errors"
-	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,6 +43,9 @@ const (
 var stateNames = [ended]string{"nonce", "group", "hosts", "credit", "retry", "core", "core", "witnesses", "write", "block", "check", "lane", "log", "outcome"}
 
 func (s state) isWaiting() bool { return s <= resting }
+
+// isIdle reports whether no core, lane or log has the job, so that it can be woken at any time.
+func (s state) isIdle() bool { return s <= queued }
 
 // An exposure says whether a transaction can still be refused. It only ever grows.
 type exposure uint8
@@ -94,13 +96,15 @@ type job struct {
 	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
 	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
 	footprint     admission.Footprint
-	arrival       int           // its number in room.lookedAt
-	overloadedFor time.Duration // it has waited so long for resources that worked. See isTooOld
-	followsShed   bool          // an earlier nonce of its sender was too old
-	rescuedIn     *rescueLine   // nil unless it counts among the open rescues
-	isOverdue     bool          // it was under way at backlogAge, and has yet to be given room to stay
-	rivalUntil    time.Duration // see awaitsRival
-	earlierGap    recall.Gap    // see recall.Memory
+	arrival       int               // its number in room.lookedAt
+	overloadedFor time.Duration     // it has waited so long for resources that worked. See isTooOld
+	followsShed   bool              // an earlier nonce of its sender was too old
+	rescuedIn     *rescueLine       // nil unless it counts among the open rescues
+	isOverdue     bool              // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil    time.Duration     // see awaitsRival
+	outbid        *protocol.Refusal // unless it is nil, the job gets this as soon as it is not under way. See judgeRivals
+	hasBid        bool              // the other gateways have been told its price, or are about to be
+	earlierGap    recall.Gap        // see recall.Memory
 	timeline      Timeline
 	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
@@ -131,7 +135,6 @@ type nature struct {
 	isCopy      bool          // the updates had named it before its signature was checked
 	hasAsked    bool          // the log, about its authorities' nonces
 	wasStale    bool          // a witness expired on the way to the log. See staleBytes
-	price       *big.Int      // nil until it has met a rival
 	funded      bool          // its sender was seen to have the value
 	dryRuns     int           // that did not confirm a refusal
 	lackedCodes int           // see lackedCode
@@ -291,6 +294,7 @@ func (p *Pool) restFor(j *job, why cause, d time.Duration) {
 // It starts from the facts each time, and not from the job's last state, so it does no harm to wake a job too often.
 // A job without a sender has yet to have its signature checked, and one with a flow is known to need credit.
 func (p *Pool) advance(j *job) {
+	p.judgeRivals(j)
 	switch s := j.sender; {
 	case s == nil && j.nature.isCopy && len(j.requests) == 0: // its client has sent it again elsewhere
 		p.end(j, nil)
@@ -300,9 +304,13 @@ func (p *Pool) advance(j *job) {
 		p.findOriginal(j)
 	case p.config.NeedsChainID && j.exposure != saved && evm.IsUnprotected(j.tx.Raw):
 		p.refuseUnprotected(j)
+	case p.isLate(j):
+		p.expire(j)
+	case j.outbid != nil && j.exposure != saved:
+		p.refuse(j, j.outbid)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		p.awaitNonce(j)
-	case p.isReplaced(j):
+	case p.yieldsToRival(j):
 		p.rest(j, forRival)
 	case j.lacksDelegation():
 		p.takeDelegations(j, draft.OfDelegatedSender(j.tx.Delegations))

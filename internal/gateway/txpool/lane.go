@@ -100,7 +100,7 @@ func (p *Pool) offer(j *job) {
 		Hash: j.tx.Hash, Sender: j.tx.From, Raw: j.tx.Raw, Keys: make(entry.Claims, len(j.prepared.Reads)),
 		Client: j.client.name, Flow: j.credit.key.id, Replaces: j.replaces,
 		Insists: j.nature.insists, Exact: j.nature.exact, Heavy: j.nature.heavy, Verified: run.Verified, Admitted: j.admitted,
-		Outlasted: j.nature.outlasted, Payer: j.payer, Delegations: j.tx.Delegations, Run: run.Summary(),
+		Outlasted: j.nature.outlasted, Payer: j.payer, Deadline: j.runBy, Delegations: j.tx.Delegations, Run: run.Summary(),
 	}
 	for i := range o.Keys {
 		o.Keys[i] = j.prepared.Claim(i)

@@ -60,7 +60,8 @@ type node struct {
 	paused bool // it does nothing, and what is sent to it waits
 	killed bool // likewise, but an offer to it fails
 
-	unread time.Duration // of the requests that it takes
+	unread time.Duration  // of the requests that it takes
+	runBy  entry.Deadline // of the requests that it takes
 
 	holdQuestions, holdAnswers [topics]bool
 	// repeats makes each submission ambiguous, as if a copy had gone unanswered.

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/bids"
 	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
@@ -39,6 +40,7 @@ type originals struct {
 	// For the next news to all gateways:
 	sightings []protocol.LateArrival
 	hasMoved  bool
+	herald    bids.Herald[*job]
 }
 
 // A peer is another gateway.
@@ -162,6 +164,9 @@ func (p *Pool) HearBacklog(news *protocol.BacklogNews) {
 			}
 		}
 	}
+	for i := range news.Bids {
+		p.hearBid(&news.Bids[i])
+	}
 	for _, asked := range news.Resends {
 		if p.shards.Home(asked.Hash) == p.index {
 			p.Receive(&Request{Tx: &evm.Tx{Hash: asked.Hash}, Patience: max(micros(asked.PatienceMicros), 1), asker: g.name, ticket: asked.Ticket})
@@ -239,8 +244,8 @@ func (p *Pool) tellBacklog() {
 		}
 		p.tell(g)
 	}
-	if o.hasMoved || o.sightings != nil {
-		p.world.TellBacklog("", &protocol.BacklogNews{Gateway: p.config.Name, Moving: o.hasMoved, Arrivals: o.sightings})
+	if due := p.dueBids(); o.hasMoved || o.sightings != nil || due != nil {
+		p.world.TellBacklog("", &protocol.BacklogNews{Gateway: p.config.Name, Moving: o.hasMoved, Arrivals: o.sightings, Bids: due})
 		o.hasMoved, o.sightings = false, nil
 	}
 }

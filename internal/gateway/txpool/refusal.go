@@ -80,7 +80,7 @@ func (p *Pool) errorFor(j *job, refusal *protocol.Refusal, err error) error {
 	switch {
 	case err == nil && refusal.Retry && p.memory.Unanswered.Contains(j.tx.Hash):
 		return fmt.Errorf("an attempt for an earlier submission went unanswered, and now: %s", refusal.Message)
-	case err == nil && j.exposure == unsent:
+	case err == nil && (j.exposure == unsent || refusal.Expired): // an unanswered attempt is too late as well
 		return refusal
 	case err == nil:
 		return fmt.Errorf("an earlier attempt went unanswered, and now: %s", refusal.Message)
@@ -143,4 +143,25 @@ func (p *Pool) keyRevoked(j *job) {
 	}
 	j.overQuota = protocol.RefuseRevoked()
 	p.refuse(j, j.overQuota)
+}
+
+// isLate reports whether the log has passed a job's deadline, as far as it has been heard.
+func (p *Pool) isLate(j *job) bool { return j.runBy.HasPassed(p.log.Head.Block, p.log.Head.Time) }
+
+// expire ends a job that is late. Its refusal asks the log afterwards, so that no attempt with this deadline has a position or will get one.
+// If the same bytes have also come with a deadline that has not passed, or with none, the job goes on with that.
+func (p *Pool) expire(j *job) {
+	isInTime := func(r *Request) bool { return r.asker == "" && !r.RunBy.HasPassed(p.log.Head.Block, p.log.Head.Time) }
+	switch i := slices.IndexFunc(j.requests, isInTime); {
+	case j.exposure == saved && j.sender.isNext(j):
+		p.submitExpired(j)
+	case j.exposure == saved:
+		p.awaitNonce(j)
+	case i >= 0:
+		j.runBy = j.requests[i].RunBy
+		p.tryAgain(j)
+	default:
+		p.beginCheck(j)
+		p.refuseAsked(j, protocol.RefuseExpired(&p.log.Head), p.tryAgain)
+	}
 }

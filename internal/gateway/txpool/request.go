@@ -24,6 +24,8 @@ type Request struct {
 	Key     protocol.APIKeyID // that the client showed
 	// Patience, unless it is 0, is when the request ends with context.DeadlineExceeded. The transaction goes on.
 	Patience time.Duration
+	// RunBy is the transaction's deadline, if it has one.
+	RunBy entry.Deadline
 	// Unread is how long it may have lain in its socket while the gateway was paused.
 	Unread time.Duration
 	// Queued is how long it then waited for the pool to take it. The gateway may have been paused during that too.
@@ -148,7 +150,7 @@ func (p *Pool) accept(r *Request, c *client, tag uint64, rank time.Duration) boo
 		}
 	}
 	j := newJob(r.Tx, tag, rank, p.clock.Now())
-	j.key, j.unread, j.nature.coreFlow, j.nature.isCopy = r.Key, r.Unread, flow, isCopy
+	j.key, j.unread, j.runBy, j.nature.coreFlow, j.nature.isCopy = r.Key, r.Unread, r.RunBy, flow, isCopy
 	if !p.tryAdd(j, r.Client) {
 		return false
 	}
@@ -165,6 +167,8 @@ type waiters struct {
 	// mayMissClient means that a request has been given up or repeated. See recall.Results.
 	mayMissClient bool
 	wish          wish
+	// runBy is the deadline of the first request, or of a saved transaction's entry. See expire.
+	runBy entry.Deadline
 }
 
 // waitersOf returns those of a transaction that has a job or is in an inbox, or else nil.
@@ -238,6 +242,9 @@ func (p *Pool) AdoptAll(orphans *protocol.OrphansReply) {
 		if p.shards.owner(e.Sender) == p && len(p.orphans) < mostKnownOrphans/len(p.shards) {
 			p.orphans[e.Position] = e.Hash
 		}
+		if j := p.find(e.Hash); j != nil { // a resend may have come with another deadline, or none
+			j.runBy = e.Deadline
+		}
 		if len(voids) == 0 || voids[0] != e.Position {
 			p.Adopt(e)
 			continue
@@ -289,6 +296,7 @@ func (p *Pool) adopt(e *entry.Entry) *job {
 		return nil
 	}
 	p.counts.Adopted++
+	j.runBy = e.Deadline
 	p.joinSender(j)
 	return j
 }

@@ -195,6 +195,9 @@ func (p *Pool) shedExcess() {
 
 // lookAt is called once in each backlogAge of a job's life.
 func (p *Pool) lookAt(j *job) {
+	if j.sender != nil && j.state.isIdle() && p.isLate(j) {
+		p.wake(j)
+	}
 	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.Stranded > 0 && p.fetcher.Suspects()
 	if j.sender != nil && !j.nature.inOutage && !j.isStranded() && !p.finisher.IsCongested() {
 		j.overloadedFor += backlogAge

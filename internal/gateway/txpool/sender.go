@@ -1,17 +1,16 @@
 package txpool
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"math/big"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/attempt/nonces"
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/bids"
 	"weft.dev/weft/internal/gateway/recall"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -228,6 +227,7 @@ func (p *Pool) awaitNonce(j *job) {
 	j.sender.earliest = min(j.sender.earliest, j.tx.Nonce)
 	j.noteDisplaceable()
 	p.watchSender(j.sender)
+	p.bidSoon(j)
 }
 
 func (p *Pool) wakeEarly(jobs []*job) {
@@ -384,28 +384,91 @@ func (p *Pool) refuseAfterGap(s *sender) {
 	}
 }
 
-// isReplaced reports whether a job is to let a rival go first: another transaction here with its sender and nonce.
+// judgeRivals compares a job with the others here that have its sender and nonce. Wallets cancel or replace a transaction by sending such a rival.
 //
-// Wallets cancel or replace a transaction by sending another with its nonce, as a rule at a higher price. Which of the two has the shorter
-// way to the log must not decide that. The job stays, and runs if the rival is refused or has to wait for a group that is down (P5).
-func (p *Pool) isReplaced(j *job) bool {
-	return j.exposure == unsent && j.sender.jobs.Len() > 1 && slices.ContainsFunc(j.sender.jobs.At(j.tx.Nonce), func(rival *job) bool {
-		return rival != j && rival.outbids(j) && !p.needsAbsentGroup(rival)
-	})
-}
-
-// outbids goes by the price, although gas is free. Of two with the same price, it prefers the one that came later.
-func (j *job) outbids(other *job) bool {
-	return cmp.Or(j.price().Cmp(other.price()), cmp.Compare(j.rank, other.rank)) > 0
-}
-
-func (j *job) price() *big.Int {
-	if j.nature.price == nil {
-		var signed types.Transaction
-		_ = signed.UnmarshalBinary(j.tx.Raw) // it has a sender, so it has been decoded before
-		j.nature.price = signed.GasFeeCap()
+// As in go-ethereum, one whose price is enough higher replaces the other for good, and any other newcomer is underpriced.
+// But gas is free, so most clients never change their price. Rivals with the very same price all stay: see yieldsToRival.
+func (p *Pool) judgeRivals(j *job) {
+	if j.sender == nil || j.sender.jobs.Len() == 1 {
+		return
 	}
-	return j.nature.price
+	for _, rival := range j.sender.jobs.At(j.tx.Nonce) {
+		if rival == j || !p.isContending(j) || !p.isContending(rival) {
+			continue
+		}
+		older, newer := rival, j
+		if j.rank < rival.rank {
+			older, newer = j, rival
+		}
+		if old, price := older.price(), newer.price(); price.Replaces(old) {
+			p.outbid(older, protocol.RefuseReplaced(newer.tx.Hash))
+		} else if price != old {
+			p.outbid(newer, protocol.RefuseUnderpriced(older.tx.Hash))
+		}
+	}
+}
+
+// isContending is false for a job whose end no price can change any more.
+func (p *Pool) isContending(j *job) bool {
+	return j.exposure != saved && j.outbid == nil && !p.isLate(j)
+}
+
+// outbid has a job refused. One that is under way may still be saved first.
+func (p *Pool) outbid(j *job, refusal *protocol.Refusal) {
+	if j.outbid = refusal; j.state.isIdle() {
+		p.wake(j)
+	}
+}
+
+func (j *job) price() (price bids.Price) {
+	price.FeeCap, price.Tip = evm.Prices(j.tx.Raw)
+	return price
+}
+
+// bidSoon has the other gateways told a job's price, if it is still here in a moment.
+func (p *Pool) bidSoon(j *job) {
+	j.hasBid = j.hasBid || p.originals.herald.Add(j, p.clock.Now())
+}
+
+func (p *Pool) dueBids() (due []protocol.Bid) {
+	p.originals.herald.Tell(p.clock.Now(), func(j *job) bool {
+		if j.state == ended || !p.isContending(j) {
+			return false
+		}
+		price := j.price()
+		due = append(due, protocol.Bid{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, FeeCap: price.FeeCap.Bytes(), Tip: price.Tip.Bytes()})
+		return true
+	})
+	return due
+}
+
+// hearBid takes another gateway's. Only a price that replaces counts, so two gateways never refuse each other's jobs, in whatever order they hear of them.
+func (p *Pool) hearBid(bid *protocol.Bid) {
+	s, _ := p.findSender(bid.Sender)
+	if s == nil {
+		return
+	}
+	var heard bids.Price
+	heard.FeeCap.SetBytes(bid.FeeCap)
+	heard.Tip.SetBytes(bid.Tip)
+	for _, j := range s.jobs.At(bid.Nonce) {
+		switch {
+		case !p.isContending(j):
+		case heard.Replaces(j.price()):
+			p.outbid(j, protocol.RefuseReplaced(bid.Hash))
+		case j.price().Replaces(heard): // that gateway may not have had its job when it heard of this one
+			j.hasBid = false
+			p.bidSoon(j)
+		}
+	}
+}
+
+// yieldsToRival reports whether a job is to let a later one with the same price go first. Which of the two has the shorter way
+// to the log must not decide that. The job stays, and runs if the rival is refused or has to wait for a group that is down (P5).
+func (p *Pool) yieldsToRival(j *job) bool {
+	return j.exposure == unsent && j.sender.jobs.Len() > 1 && slices.ContainsFunc(j.sender.jobs.At(j.tx.Nonce), func(rival *job) bool {
+		return rival.rank > j.rank && rival.outbid == nil && !p.needsAbsentGroup(rival)
+	})
 }
 
 func (p *Pool) needsAbsentGroup(j *job) bool {

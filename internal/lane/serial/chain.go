@@ -482,7 +482,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		j.client.guessWindow = min(j.client.guessWindow+1, mostGuessWindow)
 		l.setFetches(a, nil)
 	}
-	s := &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure}
+	s := &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure, Deadline: j.Deadline}
 	s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
 	if j.isSteady && a.hidesWrites { // they will have changed, so a run on them would be wasted
 		s.Inputs = nil

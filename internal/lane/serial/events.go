@@ -89,13 +89,13 @@ func (l *Lane) turnedDown(a *attempt, admission *protocol.Admission) {
 	l.remove(a)
 
 	switch status {
-	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.OtherDelegations, protocol.NonceHeld, protocol.BlockFull: // a client can arrange these
+	case protocol.Duplicate, protocol.NonceUsed, protocol.NonceGap, protocol.UnknownCode, protocol.OtherDelegations, protocol.NonceHeld, protocol.BlockFull, protocol.TooLate: // a client can arrange these
 		if isOwnFault {
 			l.chain.blame(j, false)
 		}
 	}
 	switch status {
-	case 0:
+	case 0, protocol.TooLate:
 		l.giveBack(j, protocol.TryAgain, nil)
 	case protocol.Duplicate, protocol.NonceUsed:
 		l.giveBack(j, protocol.NonceTaken, nil)

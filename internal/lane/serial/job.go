@@ -163,8 +163,8 @@ func (l *Lane) takeTwin(twin *job, g *gateway, offer *Offer) {
 	if twin.Hash == offer.Hash { // an adopter's copy may have come first, and knows nothing of earlier reservations
 		twin.Outlasted = max(twin.Outlasted, offer.Outlasted)
 	}
-	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)         // see protocol.Finished
-	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && !isOlder { // its gateway has lost patience, and forgotten the old ticket
+	isOlder := twin.attempt != nil && !protocol.IsSameOffer(twin.Ticket, offer.Ticket)                                            // see protocol.Finished
+	if twin.gateway == g && twin.Hash == offer.Hash && twin.Payer == offer.Payer && twin.Deadline == offer.Deadline && !isOlder { // its gateway has lost patience, and forgotten the old ticket
 		l.Counts.Repeated++
 		twin.Ticket, twin.Term, twin.Division, twin.credited = offer.Ticket, offer.Term, offer.Division, true
 		l.returnCredit(twin)

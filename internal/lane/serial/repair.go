@@ -202,7 +202,7 @@ func (l *Lane) rerunWithinClaims(a *attempt, doomed bool) (gas uint64) {
 	l.Counts.Runs++
 	l.Counts.Reruns++
 	e := &entry.Entry{
-		Place:   entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry, Rules: compat.Rules.Newest, NoDeploy: a.place != nil && a.place.NoDeploy},
+		Place:   entry.Place{Block: env.Block, Time: env.Time, Ancestry: env.Ancestry, Rules: compat.Rules.Newest, NoDeploy: a.place != nil && a.place.NoDeploy, Expired: a.place != nil && a.place.Expired},
 		Attempt: entry.Attempt{Claims: claims, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Delegations: j.Tx.Delegations},
 	}
 	o := l.chain.executor.Run(&entry.Work{Entry: e, Inputs: inputs, Doomed: doomed}, &j.Tx.Message, l.config.Cache.Codes.Get)

@@ -54,4 +54,6 @@ const (
 	IndexedAddresses Step = 4
 	// LoggedKeys: an entry says whether its client showed an API key.
 	LoggedKeys Step = 4
+	// Deadlines: past its deadline a transaction is not saved, and one that is saved already gets an entry that is Expired.
+	Deadlines Step = 4
 )

@@ -11,9 +11,9 @@ import (
 
 // sampleBatch sets every field of a batch, an entry and a settlement, as TestTheSampleSetsEveryField checks.
 func sampleBatch() *Batch {
-	place := Place{Position: 1000, Block: 7, Time: 99, Ancestry: "ancestry", Index: 3, Rules: 2, Groups: []Group{300, 2}, FirstLog: 9, NoDeploy: true}
+	place := Place{Position: 1000, Block: 7, Time: 99, Ancestry: "ancestry", Index: 3, Rules: 2, Groups: []Group{300, 2}, FirstLog: 9, NoDeploy: true, Expired: true}
 	full := &Entry{
-		Place: place, Previous: 990, PreviousGroup: 5, Payer: 4, HasKey: true,
+		Place: place, Previous: 990, PreviousGroup: 5, Payer: 4, HasKey: true, Deadline: Deadline{Time: 98, Block: 300},
 		Moves: []Move{{Range: Range{Last: common.MaxAddress}, To: 2, Step: Mirror, Keys: []Key{{Kind: Balance}}, Owners: []uint16{1}}},
 		Attempt: Attempt{Hash: common.Hash{1}, Sender: common.Address{2}, Nonce: 300, Raw: []byte("signed"), GasClaim: 50_000, LogClaim: 2, Delegations: NewDelegations(true, []Authorization{{Nonce: 4}}), Claims: Claims{
 			{Key: Key{Address: common.Address{3}, Kind: Code}, Witness: Witness{common.MaxHash, Forever}, Group: 300},

@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -file . -o entry_gen.go
-//msgp:tuple Key Witness Place Batch Change Log Outcome
+//msgp:tuple Key Witness Batch Change Log Outcome
 //msgp:ignore Update Claim Claims SystemTransaction
 //msgp:replace common.Address with:[20]byte
 //msgp:replace compat.Version with:uint8
@@ -111,6 +111,8 @@ type Place struct {
 	FirstLog uint64
 	// NoDeploy means that the transaction's payer was not allowed to deploy when the first attempt was placed. See evm.ErrMayNotDeploy.
 	NoDeploy bool
+	// Expired means that the block is past the entry's Deadline. Only a retry can be so. See evm.ErrExpired.
+	Expired bool
 }
 
 // An Entry is an ordered attempt. With the entries before it, it alone decides its outcome.
@@ -130,11 +132,16 @@ type Entry struct {
 	// HasKey means that the client showed one of that team's keys. No outcome depends on it either: a recovery
 	// needs it to tell the team's own contracts from those of strangers whom it sponsors. It is false before compat.LoggedKeys.
 	HasKey bool
+	// Deadline is that of the transaction's first attempt. A run needs only Expired.
+	Deadline Deadline
 }
 
 // LogRoom bounds the number of the entry's logs, and so many indices of its block are set aside for them. Rules 1 have no such bound.
-// An entry that is predicted to deploy, and may not, gets none: if the prediction is right, it fails.
+// An entry that is predicted to deploy, and may not, gets none: if the prediction is right, it fails. Nor does one that is Expired.
 func (e *Entry) LogRoom() uint32 {
+	if e.Expired {
+		return 0
+	}
 	authorities := e.Delegations.NextNonces()
 	for i := 0; e.NoDeploy && i < len(e.Claims); i++ {
 		if c := &e.Claims[i]; c.Kind == Code && c.Write && authorities[c.Address] == 0 {

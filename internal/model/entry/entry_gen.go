@@ -737,6 +737,48 @@ func (z *ContractBytes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Deadline) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendUint64(o, z.Block)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deadline) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Deadline) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Delegations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -767,8 +809,8 @@ func (z Delegations) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Place.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Place")
@@ -791,6 +833,10 @@ func (z *EntryFields) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, z.Payer)
 	o = msgp.AppendBool(o, z.HasKey)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Deadline.Time)
+	o = msgp.AppendUint64(o, z.Deadline.Block)
 	return
 }
 
@@ -880,6 +926,29 @@ func (z *EntryFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			return
+		}
+		z.Deadline.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline", "Time")
+			return
+		}
+		z.Deadline.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline", "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -898,7 +967,7 @@ func (z *EntryFields) Msgsize() (s int) {
 	for za0001 := range z.Moves {
 		s += z.Moves[za0001].Msgsize()
 	}
-	s += msgp.Uint16Size + msgp.BoolSize
+	s += msgp.Uint16Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1561,10 +1630,10 @@ func (z *Outcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PlaceFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
@@ -1577,102 +1646,143 @@ func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.FirstLog)
 	o = msgp.AppendBool(o, z.NoDeploy)
+	o = msgp.AppendBool(o, z.Expired)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *PlaceFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = Position(zb0002)
-	}
-	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Block")
-		return
-	}
-	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	{
-		var zb0003 string
-		zb0003, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ancestry")
-			return
-		}
-		z.Ancestry = Ancestry(zb0003)
-	}
-	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules")
-			return
-		}
-		z.Rules = compat.Version(zb0004)
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if cap(z.Groups) >= int(zb0005) {
-		z.Groups = (z.Groups)[:zb0005]
-	} else {
-		z.Groups = make([]Group, zb0005)
-	}
-	for za0001 := range z.Groups {
+	for zb0001 > 0 {
 		{
-			var zb0006 uint16
-			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Groups", za0001)
+				err = msgp.WrapError(err, "Position")
 				return
 			}
-			z.Groups[za0001] = Group(zb0006)
+			z.Position = Position(zb0002)
 		}
-	}
-	z.FirstLog, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FirstLog")
-		return
-	}
-	z.NoDeploy, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NoDeploy")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestry")
+				return
+			}
+			z.Ancestry = Ancestry(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rules")
+				return
+			}
+			z.Rules = compat.Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0005) {
+			z.Groups = (z.Groups)[:zb0005]
+		} else {
+			z.Groups = make([]Group, zb0005)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0006 uint16
+				zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = Group(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstLog, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstLog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NoDeploy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoDeploy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Place) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize
+func (z *PlaceFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Ancestry)) + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

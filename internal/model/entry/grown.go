@@ -4,8 +4,27 @@ import "weft.dev/weft/internal/model/packing"
 
 // These types have more fields than versions 2 and 3 stored and hashed. See packing.GrownTuple.
 
-//msgp:vartuple AttemptFields EntryFields SettlementFields RangeFields
-//msgp:ignore Attempt Entry Settlement Range
+//msgp:vartuple PlaceFields AttemptFields EntryFields SettlementFields RangeFields
+//msgp:ignore Place Attempt Entry Settlement Range
+
+// PlaceFields are those of a Place, with their generated encoding.
+type PlaceFields Place
+
+var placeTuple = packing.GrownTuple{Released: 9, Added: 1, Empty: "\xc2"}
+
+// Msgsize implements msgp.Sizer.
+func (p *Place) Msgsize() int { return (*PlaceFields)(p).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (p *Place) MarshalMsg(b []byte) ([]byte, error) {
+	return placeTuple.Append(b, (*PlaceFields)(p), p.Expired)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (p *Place) UnmarshalMsg(b []byte) ([]byte, error) {
+	p.Expired = false
+	return placeTuple.Read(b, (*PlaceFields)(p))
+}
 
 // AttemptFields are those of an Attempt, with their generated encoding.
 type AttemptFields Attempt
@@ -29,19 +48,19 @@ func (a *Attempt) UnmarshalMsg(b []byte) ([]byte, error) {
 // EntryFields are those of an Entry, with their generated encoding.
 type EntryFields Entry
 
-var entryTuple = packing.GrownTuple{Released: 6, Added: 1, Empty: "\xc2"}
+var entryTuple = packing.GrownTuple{Released: 6, Added: 2, Empty: "\xc2\x92\x00\x00"}
 
 // Msgsize implements msgp.Sizer.
 func (e *Entry) Msgsize() int { return (*EntryFields)(e).Msgsize() }
 
 // MarshalMsg implements msgp.Marshaler.
 func (e *Entry) MarshalMsg(b []byte) ([]byte, error) {
-	return entryTuple.Append(b, (*EntryFields)(e), e.HasKey)
+	return entryTuple.Append(b, (*EntryFields)(e), e.HasKey || e.Deadline.IsSet())
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (e *Entry) UnmarshalMsg(b []byte) ([]byte, error) {
-	e.HasKey = false
+	e.HasKey, e.Deadline = false, Deadline{}
 	return entryTuple.Read(b, (*EntryFields)(e))
 }
 

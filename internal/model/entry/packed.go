@@ -44,6 +44,8 @@ const (
 	previousFlag
 	movesFlag
 	keyFlag
+	deadlineFlag
+	expiredFlag
 )
 
 // AppendPacked appends the entry as a PackedEntry, given its attempt's bytes.
@@ -55,8 +57,11 @@ func (e *Entry) AppendPacked(b []byte, attempt PackedAttempt) []byte {
 func (e *Entry) appendPlace(b []byte) []byte {
 	b = packing.AppendList(binary.AppendUvarint(b, uint64(e.Position)), e.Groups)
 	b = packing.AppendNumbers(b, uint64(e.Index), e.FirstLog, uint64(e.Payer))
-	flags := packing.Flag(e.NoDeploy, noDeployFlag) | packing.Flag(e.HasKey, keyFlag)
+	flags := packing.Flag(e.NoDeploy, noDeployFlag) | packing.Flag(e.HasKey, keyFlag) | packing.Flag(e.Deadline.IsSet(), deadlineFlag) | packing.Flag(e.Expired, expiredFlag)
 	b = append(b, flags|packing.Flag(e.Previous != 0, previousFlag)|packing.Flag(len(e.Moves) > 0, movesFlag))
+	if e.Deadline.IsSet() {
+		b = e.Deadline.AppendPacked(b)
+	}
 	if e.Previous != 0 {
 		b = packing.AppendNumbers(b, uint64(e.Previous^e.Position), uint64(e.PreviousGroup))
 	}
@@ -80,6 +85,9 @@ func (p PackedEntry) UnpackInto(e *Entry, in *BlockInfo) error {
 	e.Index, e.FirstLog, e.Payer = uint32(r.Number()), r.Number(), uint16(r.Number())
 	flags := r.Byte()
 	e.NoDeploy, e.HasKey, e.Previous, e.PreviousGroup, e.Moves = flags&noDeployFlag != 0, flags&keyFlag != 0, 0, 0, nil
+	if e.Expired, e.Deadline = flags&expiredFlag != 0, (Deadline{}); flags&deadlineFlag != 0 {
+		e.Deadline = ReadDeadline(&r)
+	}
 	if flags&previousFlag != 0 {
 		e.Previous, e.PreviousGroup = Position(r.Number())^e.Position, Group(r.Number())
 	}
@@ -173,7 +181,11 @@ func (p PackedEntry) HasMoves() bool {
 // StandsAlone reports whether the entry has no Previous, no Moves, and no claim with a Writer.
 func (p PackedEntry) StandsAlone() bool {
 	r := p.atFlags()
-	isAlone := r.Byte()&(previousFlag|movesFlag) == 0
+	flags := r.Byte()
+	if flags&deadlineFlag != 0 {
+		ReadDeadline(&r)
+	}
+	isAlone := flags&(previousFlag|movesFlag) == 0
 	for isAlone && r.Left() > 0 {
 		isAlone = r.Number()&1 == 0 // see Stamp.append
 	}

@@ -39,7 +39,7 @@ func (s *Summer) SumByDigest(w *Work, part *Outcome) uint64 { return s.sum(w, pa
 func (s *Summer) sum(w *Work, o *Outcome, digest uint64) uint64 {
 	e := w.Entry
 	b := packing.AppendNumbers(s.buffer[:0], uint64(e.Position), e.Block, e.Time, uint64(e.Index), uint64(e.Rules), e.FirstLog, uint64(e.Previous),
-		e.Nonce, e.GasClaim, uint64(e.LogClaim), uint64(packing.Flag(e.NoDeploy, 1)), uint64(len(e.Claims)))
+		e.Nonce, e.GasClaim, uint64(e.LogClaim), uint64(packing.Flag(e.NoDeploy, 1)|packing.Flag(e.Expired, 2)), uint64(len(e.Claims)))
 	b = append(append(b, e.Hash[:]...), e.Sender[:]...)
 	b = packing.AppendBytes(packing.AppendBytes(packing.AppendBytes(b, e.Ancestry), e.Delegations), e.Raw)
 	for i := range e.Claims {

@@ -26,7 +26,7 @@ func TestARunsChecksumCoversTheEntryTheInputsAndTheOutcome(t *testing.T) {
 	for name, change := range map[string]func(*Entry){
 		"position": func(e *Entry) { e.Position++ }, "block": func(e *Entry) { e.Block++ }, "time": func(e *Entry) { e.Time++ },
 		"ancestry": func(e *Entry) { e.Ancestry = "a" }, "index": func(e *Entry) { e.Index++ }, "rules": func(e *Entry) { e.Rules++ },
-		"first log": func(e *Entry) { e.FirstLog++ }, "no deploy": func(e *Entry) { e.NoDeploy = true }, "previous": func(e *Entry) { e.Previous++ },
+		"first log": func(e *Entry) { e.FirstLog++ }, "no deploy": func(e *Entry) { e.NoDeploy = true }, "expired": func(e *Entry) { e.Expired = true }, "previous": func(e *Entry) { e.Previous++ },
 		"hash": func(e *Entry) { e.Hash[0]++ }, "sender": func(e *Entry) { e.Sender[0]++ }, "nonce": func(e *Entry) { e.Nonce++ },
 		"raw": func(e *Entry) { e.Raw[0]++ }, "gas": func(e *Entry) { e.GasClaim++ }, "logs": func(e *Entry) { e.LogClaim++ },
 		"delegations": func(e *Entry) { e.Delegations = "d" }, "slot": func(e *Entry) { e.Claims[0].Slot[0]++ },

@@ -23,6 +23,7 @@ const (
 	noBlockFlag  // it has no block, as a refusal has none
 	delegationsFlag
 	inputsFlag
+	expiredFlag
 
 	leastAdmissionBytes = 10
 )
@@ -64,7 +65,7 @@ func (as *Admissions) UnmarshalMsg(b []byte) ([]byte, error) {
 
 func (a *Admission) appendPacked(b []byte, lastBlock *entry.BlockInfo) []byte {
 	p := &a.Place
-	flags := packing.Flag(p.NoDeploy, noDeployFlag) | packing.Flag(a.Delegations != "", delegationsFlag) | packing.Flag(len(a.Inputs) > 0, inputsFlag)
+	flags := packing.Flag(p.NoDeploy, noDeployFlag) | packing.Flag(p.Expired, expiredFlag) | packing.Flag(a.Delegations != "", delegationsFlag) | packing.Flag(len(a.Inputs) > 0, inputsFlag)
 	switch block := p.BlockInfo(); block {
 	case entry.BlockInfo{}:
 		b = append(b, flags|noBlockFlag)
@@ -93,7 +94,7 @@ func (a *Admission) readPacked(r *packing.Reader, lastBlock *entry.BlockInfo) {
 	if flags&blockFlag != 0 {
 		r.Message(lastBlock)
 	}
-	if p.NoDeploy = flags&noDeployFlag != 0; flags&noBlockFlag == 0 {
+	if p.NoDeploy, p.Expired = flags&noDeployFlag != 0, flags&expiredFlag != 0; flags&noBlockFlag == 0 {
 		p.SetBlock(lastBlock)
 	}
 	a.Status, p.Position, p.Index, p.FirstLog = Status(r.Number()), entry.Position(r.Number()), uint32(r.Number()), r.Number()

@@ -17,6 +17,7 @@ type Refusal struct {
 	Next    uint64 // if so, which
 	Retry   bool   // the same bytes may well be accepted later
 	Used    bool   // the nonce is another transaction's, so no copy of this one can run
+	Expired bool   // its deadline has passed, so no copy that came with that deadline can run
 
 	// Counted is set by a quota, which counts its refusals. Withdraw that if the client is not given this one.
 	Counted interface{ Withdraw() } `msg:"-"`
@@ -39,6 +40,21 @@ func RefuseFull() *Refusal {
 // RefuseRevoked explains Revoked.
 func RefuseRevoked() *Refusal {
 	return &Refusal{Message: "the API key was revoked before this transaction was saved"}
+}
+
+// RefuseExpired explains TooLate, given the end of the log.
+func RefuseExpired(head *Head) *Refusal {
+	return &Refusal{Message: fmt.Sprintf("deadline passed: the log is at block %d, time %d", head.Block, head.Time), Expired: true}
+}
+
+// RefuseReplaced is for a transaction whose sender has offered more for another with its nonce.
+func RefuseReplaced(by common.Hash) *Refusal {
+	return &Refusal{Message: fmt.Sprintf("replaced: transaction %v has the same nonce and a higher price", by)}
+}
+
+// RefuseUnderpriced begins with go-ethereum's words.
+func RefuseUnderpriced(waiting common.Hash) *Refusal {
+	return &Refusal{Message: fmt.Sprintf("replacement transaction underpriced: transaction %v waits with the same nonce. Raise both the fee cap and the tip by 10%%", waiting)}
 }
 
 // RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.
@@ -72,7 +88,7 @@ func (r *CopiesReply) AgeOf(i int) time.Duration {
 	return r.Ages[i]
 }
 
-//msgp:tuple BacklogNews LateArrival Resend Original
+//msgp:tuple Bid BacklogNews LateArrival Resend Original
 
 // TellBacklog passes between gateways while transactions wait there for long. It is not sent again.
 var TellBacklog = rpc.Define[BacklogNews, None](93, "TellBacklog", gateway).Batched()
@@ -85,6 +101,15 @@ type BacklogNews struct {
 	Arrivals  []LateArrival
 	Resends   []Resend
 	Originals []Original
+	Bids      []Bid
+}
+
+// A Bid tells of a transaction that waits for a nonce or a group, so that it replaces cheaper ones at other gateways.
+type Bid struct {
+	Hash        common.Hash
+	Sender      common.Address
+	Nonce       uint64
+	FeeCap, Tip []byte // big-endian
 }
 
 // A LateArrival tells of a transaction that has joined a gateway's backlog, or has been turned away.

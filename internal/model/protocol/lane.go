@@ -56,7 +56,8 @@ type Offered struct {
 
 	// Admitted, unless it is nil, is the most that its quota lets its first attempt add.
 	Admitted *Addition
-	Payer    Payer // for its submissions
+	Payer    Payer          // for its submissions
+	Deadline entry.Deadline // likewise
 }
 
 // A RunSummary is the rest of a gateway's run. By that the lane learns whether such runs' claims would have been right.

@@ -1191,8 +1191,8 @@ func (z *Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BacklogNews) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Gateway)
 	o = msgp.AppendBool(o, z.Moving)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
@@ -1219,6 +1219,14 @@ func (z *BacklogNews) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bids)))
+	for za0004 := range z.Bids {
+		o, err = z.Bids[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bids", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -1230,8 +1238,8 @@ func (z *BacklogNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Gateway, bts, err = msgp.ReadStringBytes(bts)
@@ -1318,6 +1326,24 @@ func (z *BacklogNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bids")
+		return
+	}
+	if cap(z.Bids) >= int(zb0006) {
+		z.Bids = (z.Bids)[:zb0006]
+	} else {
+		z.Bids = make([]Bid, zb0006)
+	}
+	for za0004 := range z.Bids {
+		bts, err = z.Bids[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bids", za0004)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1332,6 +1358,70 @@ func (z *BacklogNews) Msgsize() (s int) {
 	for za0003 := range z.Originals {
 		s += z.Originals[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Bids {
+		s += z.Bids[za0004].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendBytes(o, z.FeeCap)
+	o = msgp.AppendBytes(o, z.Tip)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	z.FeeCap, bts, err = msgp.ReadBytesBytes(bts, z.FeeCap)
+	if err != nil {
+		err = msgp.WrapError(err, "FeeCap")
+		return
+	}
+	z.Tip, bts, err = msgp.ReadBytesBytes(bts, z.Tip)
+	if err != nil {
+		err = msgp.WrapError(err, "Tip")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Bid) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.FeeCap) + msgp.BytesPrefixSize + len(z.Tip)
 	return
 }
 
@@ -11760,8 +11850,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -11811,6 +11901,11 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Payer")
 		return
 	}
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
 	return
 }
 
@@ -11822,8 +11917,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 23 {
-		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
+	if zb0001 != 24 {
+		err = msgp.ArrayError{Wanted: 24, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -11986,6 +12081,11 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Payer")
 		return
 	}
+	bts, err = z.Deadline.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
 	o = bts
 	return
 }
@@ -11998,7 +12098,7 @@ func (z *Offered) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + msgp.BoolSize
 	}
-	s += z.Payer.Msgsize()
+	s += z.Payer.Msgsize() + z.Deadline.Msgsize()
 	return
 }
 
@@ -15555,9 +15655,9 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Message"
-	o = append(o, 0x85, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+	o = append(o, 0x86, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
 	o = msgp.AppendString(o, z.Message)
 	// string "Gap"
 	o = append(o, 0xa3, 0x47, 0x61, 0x70)
@@ -15571,6 +15671,9 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Used"
 	o = append(o, 0xa4, 0x55, 0x73, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Used)
+	// string "Expired"
+	o = append(o, 0xa7, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Expired)
 	return
 }
 
@@ -15622,6 +15725,12 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Used")
 				return
 			}
+		case "Expired":
+			z.Expired, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expired")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15636,7 +15745,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + 8 + msgp.StringPrefixSize + len(z.Message) + 4 + msgp.BoolSize + 5 + msgp.Uint64Size + 6 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Message) + 4 + msgp.BoolSize + 5 + msgp.Uint64Size + 6 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 
@@ -20877,10 +20986,10 @@ func (z *Stretch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SubmissionFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Attempt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attempt")
@@ -20906,95 +21015,152 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Payer")
 		return
 	}
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
+	o = msgp.AppendBool(o, z.Expires)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *SubmissionFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	bts, err = z.Attempt.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Attempt")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Attempt.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replaces")
+			err = msgp.WrapError(err, "Attempt")
 			return
 		}
-		z.Replaces = entry.Position(zb0002)
-	}
-	z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tag")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	if cap(z.After) >= int(zb0003) {
-		z.After = (z.After)[:zb0003]
-	} else {
-		z.After = make([]uint64, zb0003)
-	}
-	for za0001 := range z.After {
-		z.After[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+			z.Replaces = entry.Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "After", za0001)
+			err = msgp.WrapError(err, "Tag")
 			return
 		}
-	}
-	z.Time, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	bts, err = z.Ancestry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ancestry")
-		return
-	}
-	z.NotBefore, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NotBefore")
-		return
-	}
-	z.Independent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Independent")
-		return
-	}
-	z.Speculative, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Speculative")
-		return
-	}
-	bts, err = z.Payer.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Payer")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if cap(z.After) >= int(zb0003) {
+			z.After = (z.After)[:zb0003]
+		} else {
+			z.After = make([]uint64, zb0003)
+		}
+		for za0001 := range z.After {
+			z.After[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ancestry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotBefore, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Independent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Independent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Speculative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Speculative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Payer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Payer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Deadline.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expires, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Submission) Msgsize() (s int) {
-	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize()
+func (z *SubmissionFields) Msgsize() (s int) {
+	s = 1 + z.Attempt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.After) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Ancestry.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Payer.Msgsize() + z.Deadline.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -22,6 +22,8 @@ const (
 	speculativeFlag
 	payerFlag    // its Payer follows. Otherwise that is the previous submission's
 	ancestryFlag // likewise for its Ancestry
+	deadlineFlag
+	expiresFlag
 )
 
 // The fewest bytes of a packed settlement and of a packed submission.
@@ -114,7 +116,8 @@ func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 // appendConditions appends all of a submission but its attempt.
 func (s *Submission) appendConditions(b []byte, previous *Submission) []byte {
 	flags := packing.Flag(s.Independent, independentFlag) | packing.Flag(s.Speculative, speculativeFlag) |
-		packing.Flag(s.Payer != previous.Payer, payerFlag) | packing.Flag(s.Ancestry != previous.Ancestry, ancestryFlag)
+		packing.Flag(s.Payer != previous.Payer, payerFlag) | packing.Flag(s.Ancestry != previous.Ancestry, ancestryFlag) |
+		packing.Flag(s.Deadline.IsSet(), deadlineFlag) | packing.Flag(s.Expires, expiresFlag)
 	b = binary.LittleEndian.AppendUint64(append(b, flags), s.Tag)
 	b = packing.AppendNumbers(b, uint64(s.Replaces), s.Time, s.NotBefore, uint64(len(s.After)))
 	for _, tag := range s.After {
@@ -125,6 +128,9 @@ func (s *Submission) appendConditions(b []byte, previous *Submission) []byte {
 	}
 	if flags&ancestryFlag != 0 {
 		b = packing.AppendBytes(b, s.Ancestry)
+	}
+	if flags&deadlineFlag != 0 {
+		b = s.Deadline.AppendPacked(b)
 	}
 	return b
 }
@@ -143,6 +149,9 @@ func (s *Submission) readConditions(r *packing.Reader, previous *Submission) {
 	}
 	if s.Ancestry = previous.Ancestry; flags&ancestryFlag != 0 {
 		s.Ancestry = entry.Ancestry(r.Bytes())
+	}
+	if s.Expires, s.Deadline = flags&expiresFlag != 0, (entry.Deadline{}); flags&deadlineFlag != 0 {
+		s.Deadline = entry.ReadDeadline(r)
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple Trust Submission SubmitReply Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Source Output
-//msgp:vartuple SubmitFields
-//msgp:ignore Admission SubmitRequest
+//msgp:tuple Trust SubmitReply Lane SenderNonces Head Proposal Checkpoint UpdatesRequest UpdatesReply Source Output
+//msgp:vartuple SubmitFields SubmissionFields
+//msgp:ignore Admission SubmitRequest Submission
 
 // Only the leader answers these; the others say rpc.NotLeader.
 var (
@@ -141,6 +141,32 @@ type Submission struct {
 	Speculative bool
 	// Payer counts only if this becomes the transaction's first attempt. It stays out of the entry.
 	Payer Payer
+
+	// Records from before version 4 lack the rest.
+
+	// Deadline too counts only for the first attempt. So whoever has seen a saved transaction can't make it expire.
+	Deadline entry.Deadline
+	// Expires means that it is no prediction, and is to have a position only as an entry that is Expired.
+	Expires bool
+}
+
+// SubmissionFields are those of a Submission, with their generated encoding.
+type SubmissionFields Submission
+
+var submissionTuple = packing.GrownTuple{Released: 10, Added: 2, Empty: "\x92\x00\x00\xc2"}
+
+// Msgsize implements msgp.Sizer.
+func (s *Submission) Msgsize() int { return (*SubmissionFields)(s).Msgsize() }
+
+// MarshalMsg implements msgp.Marshaler.
+func (s *Submission) MarshalMsg(b []byte) ([]byte, error) {
+	return submissionTuple.Append(b, (*SubmissionFields)(s), s.Deadline.IsSet() || s.Expires)
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (s *Submission) UnmarshalMsg(b []byte) ([]byte, error) {
+	s.Deadline, s.Expires = entry.Deadline{}, false
+	return submissionTuple.Read(b, (*SubmissionFields)(s))
 }
 
 // MaxPending bounds a sender's attempts that are not yet settled. One more is a NonceGap.
@@ -212,6 +238,8 @@ const (
 	BlockFull                          // the open block has no room for its logs or its bytes, or none for its Payer's
 	OtherDelegations                   // predict it again, with the admission's Delegations
 	NonceHeld                          // an unfinished transaction may use its sender's nonce by an authorization, or the nonce of one of its own authorizations
+	TooLate                            // the transaction is not saved, and its Deadline has passed
+	NotExpired                         // it Expires, but the transaction was saved with a deadline that has not passed, or with none
 )
 
 // ContractNonce is the Next of NonceUsed if the sender is a contract, which may not send (EIP-3607).

@@ -279,7 +279,7 @@ func (a *auditor) replayEntry(e *entry.Entry, msg *core.Message, outcomes []host
 	}
 	a.Replayed++
 	a.senders[msg.From] = struct{}{}
-	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy})
+	want, err := a.oracle.Apply(*msg, Block{Number: e.Block, Time: e.Time, Mix: e.Ancestry.Mix(), NoDeploy: e.NoDeploy, Expired: e.Deadline.HasPassed(e.Block, e.Time)})
 	if err != nil {
 		a.Mismatches.Addf("position %d (%v) could not have run there: %v", e.Position, e.Hash, err)
 		return right

@@ -39,6 +39,8 @@ type Block struct {
 	Mix common.Hash
 	// NoDeploy is the log's word that this transaction may leave no new code. If it does, it fails as a whole, and uses all its gas.
 	NoDeploy bool
+	// Expired means that the block is past the deadline with which this transaction was saved. It uses its nonce and the least gas, and does nothing else.
+	Expired bool
 }
 
 // Oracle is one machine that holds all the state. It is not safe for concurrent use.
@@ -134,8 +136,8 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 	if msg.To == nil {
 		created = crypto.CreateAddress(msg.From, msg.Nonce)
 	}
-	if m.db.GetBalance(msg.From).Lt(msg.Value) {
-		gas, err := m.bounce(&msg)
+	if block.Expired || m.db.GetBalance(msg.From).Lt(msg.Value) {
+		gas, err := m.bounce(&msg, !block.Expired)
 		return NewReceipt(false, gas, created, nil), err
 	}
 	before := m.db.Snapshot()
@@ -150,12 +152,16 @@ func (m *machine) apply(msg core.Message, block Block) (Receipt, error) {
 	return NewReceipt(!result.Failed(), result.UsedGas, created, m.db.logs()), nil
 }
 
-// bounce handles a transaction whose sender lacks its value: it uses its nonce and the least gas possible.
-func (m *machine) bounce(msg *core.Message) (gas uint64, err error) {
+// bounce handles a transaction that has expired, or whose sender lacks its value: it uses its nonce and the least gas possible.
+func (m *machine) bounce(msg *core.Message, authorizes bool) (gas uint64, err error) {
 	if next := m.db.GetNonce(msg.From); next != msg.Nonce {
 		return 0, fmt.Errorf("%v sent nonce %d, but its next is %d", msg.From, msg.Nonce, next)
 	}
-	if err := m.useNonces(*msg); err != nil {
+	used := *msg
+	if !authorizes {
+		used.SetCodeAuthorizations = nil
+	}
+	if err := m.useNonces(used); err != nil {
 		return 0, err
 	}
 	m.db.touch(msg.From)

@@ -141,7 +141,7 @@ func (m *machine) applyBare(msg core.Message, block Block) (gas uint64, err erro
 	m.begin(&msg, block)
 	defer m.db.Finalise(m.rules)
 	if m.db.GetBalance(msg.From).Lt(msg.Value) {
-		return m.bounce(&msg)
+		return m.bounce(&msg, true)
 	}
 	result, err := core.ApplyMessage(m.evm, &msg, nil)
 	if err := cmp.Or(err, m.db.Error()); err != nil {

@@ -18,19 +18,20 @@ import (
 // So nothing is ever chained to an authorization, and a void attempt just lets go.
 
 // checkDelegations turns down an attempt whose prediction has assumed anything else than the truth, or for which that is not known yet.
-func (s *senders) checkDelegations(a *entry.Attempt, senderHasDelegated, isSaved bool) protocol.Admission {
+// An expired transaction uses only its sender's nonce, so none of its authorizations is valid.
+func (s *senders) checkDelegations(a *entry.Attempt, senderHasDelegated, isSaved, isExpired bool) protocol.Admission {
 	if !a.Delegations.HasAuthorizations() && a.Delegations.SenderHasDelegated() == senderHasDelegated {
 		return protocol.Admission{}
 	}
 	list := a.Delegations.Authorizations()
 	for _, one := range list {
-		if one.Authority != a.Sender && s.isInDoubt(one, isSaved) {
+		if !isExpired && one.Authority != a.Sender && s.isInDoubt(one, isSaved) {
 			return protocol.Admission{Status: protocol.NonceHeld}
 		}
 	}
 	entry.Decide(list, a.Sender, a.Nonce, func(first entry.Authorization) uint64 { return s.nonces.get(first.Authority) })
 	for i := range list {
-		list[i].Valid = list[i].Valid && list[i].Nonce < mostDelegatingNonce
+		list[i].Valid = list[i].Valid && !isExpired && list[i].Nonce < mostDelegatingNonce
 	}
 	if truth := entry.NewDelegations(senderHasDelegated, list); truth != a.Delegations {
 		return protocol.Admission{Status: protocol.OtherDelegations, Delegations: truth}

@@ -244,7 +244,7 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 		void := &entry.Settlement{Position: s.Replaces, Sender: a.Sender, Nonce: a.Nonce, Verdict: entry.Void}
 		m.senders.settle(void, entry.NodeIDOf(node), void.Note(), m.settlements())
 	}
-	previous, voids, answer := m.senders.turn(s)
+	previous, voids, answer := m.senders.turn(s, m.block)
 	if answer.Status != 0 {
 		return answer
 	}
@@ -287,9 +287,10 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	added.Verdict, added.PlacedMs, added.Tag, added.Node, added.batch = 0, m.clockMs, s.Tag, node, m.batch
 	if voids == 0 {
 		added.SavedMs, added.Retries, added.Payer = m.clockMs, 0, s.Payer
-		e.NoDeploy = !m.teams.MayDeploy(&s.Payer)
+		e.NoDeploy, e.Deadline = !m.teams.MayDeploy(&s.Payer), s.Deadline
 	} else {
 		m.senders.inherit(added, &e)
+		e.Expired = isPast(e.Deadline, m.block)
 	}
 	if previous != nil {
 		e.Previous, e.PreviousGroup = previous.Position, previous.Groups[0]
@@ -302,8 +303,10 @@ func (m *Machine) admit(node string, s *protocol.Submission) protocol.Admission 
 	added.describe(&e, m.block)
 	m.senders.add(added)
 	logRoom := entry.ClaimedLogs(e.LogClaim)
-	if claims.mayCreate {
+	if claims.mayCreate || e.Expired {
 		logRoom = e.LogRoom() // which follows NoDeploy, and so the first attempt
+	}
+	if claims.mayCreate {
 		m.senders.barCreated(a)
 	}
 	m.logs.take(&s.Payer, &e, logRoom)

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/placement"
@@ -51,7 +52,7 @@ func live(pending []*attempt) int {
 
 // turn answers a submission whose nonce may not have a new position now. Otherwise it says
 // what the attempt must be chained to, and how many void ones its transaction has had.
-func (s *senders) turn(submission *protocol.Submission) (previous *attempt, voids int, answer protocol.Admission) {
+func (s *senders) turn(submission *protocol.Submission, in *entry.BlockInfo) (previous *attempt, voids int, answer protocol.Admission) {
 	a := &submission.Attempt
 	first, hasDelegated := s.nonces.getMarked(a.Sender)
 	pending := s.pending.of(a.Sender)
@@ -74,13 +75,23 @@ func (s *senders) turn(submission *protocol.Submission) (previous *attempt, void
 	if n > 0 && pending[n-1].Verdict == 0 {
 		previous = pending[n-1]
 	}
+	deadline := submission.Deadline
 	if n < len(pending) {
-		voids = pending[n].Retries + 1
+		voids, deadline = pending[n].Retries+1, pending[n].unpack().Deadline
 	}
-	if hasDelegated || a.Delegations != "" {
-		answer = s.checkDelegations(a, hasDelegated, voids > 0)
+	switch isLate := isPast(deadline, in); {
+	case submission.Expires && (!isLate || voids == 0):
+		answer.Status = protocol.NotExpired
+	case isLate && voids == 0:
+		answer.Status = protocol.TooLate
+	case hasDelegated || a.Delegations != "":
+		answer = s.checkDelegations(a, hasDelegated, voids > 0, isLate)
 	}
 	return previous, voids, answer
+}
+
+func isPast(deadline entry.Deadline, in *entry.BlockInfo) bool {
+	return deadline.HasPassed(in.Block, in.Time) && in.Rules.Has(compat.Deadlines)
 }
 
 func (s *senders) hasAll(tags []uint64) bool {
@@ -92,7 +103,9 @@ func (s *senders) inherit(a *attempt, e *entry.Entry) {
 	pending := s.pending.of(e.Sender)
 	void := pending[indexOf(pending, e.Nonce)]
 	a.SavedMs, a.Retries, a.Payer = void.SavedMs, void.Retries+1, void.Payer
-	e.NoDeploy = void.unpack().NoDeploy
+	last := void.unpack()
+	e.NoDeploy = last.NoDeploy
+	e.Deadline = last.Deadline
 }
 
 // add takes an attempt that has its entry.

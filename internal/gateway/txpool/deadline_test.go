@@ -1,0 +1,121 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+// inBlocks returns a deadline that passes in so many blocks.
+func (n *network) inBlocks(blocks uint64) entry.Deadline {
+	return entry.Deadline{Block: n.rules.Head().Block + blocks}
+}
+
+func (g *gateway) takeBy(deadline entry.Deadline, tx *evm.Tx) *submission {
+	g.runBy = deadline
+	defer func() { g.runBy = entry.Deadline{} }()
+	return g.take(tx)
+}
+
+func TestATransactionThatIsNotSavedByItsDeadlineIsRefused(t *testing.T) {
+	for name, prepare := range map[string]func(*network, account) *evm.Tx{
+		"behind a gap": func(_ *network, a account) *evm.Tx { return a.into(0, 1) },
+		"while its group is down": func(n *network, a account) *evm.Tx {
+			n.down[1] = true
+			return a.into(1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, setup{})
+			g, a := n.gateways[0], n.newAccount()
+			g.takeBy(n.inBlocks(5), n.newAccount().into(0, 0)).runs(promptly)
+			late := g.takeBy(n.inBlocks(5), prepare(n, a))
+			if n.pass(300 * ms); late.answered {
+				t.Fatalf("it is answered before its deadline: %v", late.err)
+			}
+			late.isRefused(1300*ms, "deadline passed")
+			n.down[1] = false
+			g.take(a.into(0, 0)).runs(time.Second)
+			n.isLeftEmpty()
+			late.isRefused(0, "deadline passed")
+		})
+	}
+}
+
+// The gateway has yet to hear of the block that is too late, so only the log can tell.
+func TestTheLogEnforcesADeadlineThatItsGatewayHasNotSeenPass(t *testing.T) {
+	for name, isHot := range map[string]bool{"submitted": false, "offered": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startHot(t, setup{})
+			tx := n.newAccount().into(1, 0)
+			if isHot {
+				tx = n.newAccount().call(0, hot, nil)
+			}
+			late := n.gateways[0].takeBy(n.inBlocks(1), tx)
+			n.now += entry.BlockInterval
+			late.isRefused(time.Second, "deadline passed")
+			n.isLeftEmpty()
+		})
+	}
+}
+
+func TestACopyWithoutADeadlineStillRuns(t *testing.T) {
+	n := start(t, setup{})
+	g, tx := n.gateways[0], n.newAccount().into(1, 0)
+	n.down[1] = true
+	first, copied := g.takeBy(n.inBlocks(3), tx), g.take(tx)
+	n.pass(3 * time.Second)
+	n.down[1] = false
+	if copied.runs(time.Second) != first.runs(0) {
+		t.Error("the two have different receipts")
+	}
+}
+
+func TestAResendAfterTheDeadlineGetsItsReceipt(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	tx, deadline := n.newAccount().into(1, 0), n.inBlocks(5)
+	position := n.gateways[0].takeBy(deadline, tx).runs(promptly)
+	n.pass(time.Minute)
+	if n.gateways[1].takeBy(deadline, tx).runs(promptly) != position {
+		t.Error("it has run again")
+	}
+}
+
+// leaveVoidBy is leaveVoids for one transaction with a deadline.
+func (n *network) leaveVoidBy(deadline entry.Deadline, tx *evm.Tx) {
+	submission := protocol.Submission{Attempt: entry.Attempt{Hash: tx.Hash, Sender: tx.From, Nonce: tx.Nonce, Raw: tx.Raw}, Deadline: deadline}
+	void := n.log[n.apply(&protocol.SubmitRequest{Gateway: n.gateways[0].name, Submissions: []protocol.Submission{submission}})[0].Admissions[0].Place.Position-1]
+	n.apply(&protocol.SubmitRequest{Gateway: n.gateways[0].name, Settled: []entry.Settlement{void.outcome.Settlement(tx.From, tx.Nonce)}})
+}
+
+func TestASavedTransactionExpiresThoughItsGroupIsDown(t *testing.T) {
+	for name, isResent := range map[string]bool{"adopted": false, "sent again without its deadline": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, setup{})
+			g, a := n.gateways[0], n.newAccount()
+			n.pass(promptly)
+			n.down[1] = true
+			tx := a.into(1, 0)
+			if n.leaveVoidBy(n.inBlocks(10), tx); isResent {
+				g.take(tx)
+			}
+			g.take(a.into(0, 1)).runs(6 * time.Second)
+			attempts := n.attempts(tx.Hash, n.rules.Head().Seq)
+			if last := attempts[len(attempts)-1]; len(attempts) != 2 || !last.Expired || last.outcome.Verdict != entry.Reverted || last.outcome.GasUsed != 21_000 {
+				t.Errorf("the last of its %d attempts is %+v, with %+v", len(attempts), last.Entry, last.outcome)
+			}
+			n.isLeftEmpty()
+		})
+	}
+}
+
+func TestAResendCannotMakeASavedTransactionExpire(t *testing.T) {
+	n := start(t, setup{})
+	tx := n.newAccount().into(1, 0)
+	n.pass(time.Second)
+	n.leaveVoids(tx)
+	n.gateways[0].takeBy(entry.Deadline{Block: 1}, tx).runs(time.Second)
+}
