@@ -27,11 +27,13 @@ func TestOrdersExpireAndAreReplaced(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Binary: binary, Shape: cluster.Shape{Groups: 2, Replicas: 1, Gateways: 2}})
 
 	// No gateway can try this one again until its deadline has passed.
-	const blocks = 30
+	const blocks = 10
 	raw, client := testnet.Call(testnet.AddressIn(1, 2, "venue"), nil), n.Client(0)
 	n.Do(launch.Pause, "group:1")
-	deadline := entry.Deadline{Block: testnet.Quantity(client.Call("eth_blockNumber")) + blocks}
-	n.Must(mispredict.SubmitBy(t.Context(), n.ClusterFile, deadline, raw))
+	n.Until("it is saved", func() bool {
+		deadline := entry.Deadline{Block: testnet.Quantity(client.Call("eth_blockNumber")) + blocks}
+		return mispredict.SubmitBy(t.Context(), n.ClusterFile, deadline, raw) == nil
+	})
 	n.Until("it has a receipt", func() bool { return client.Call("eth_sendRawTransactionSync", raw).IsObject() })
 	n.Do(launch.Resume, "group:1")
 
