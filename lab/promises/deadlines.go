@@ -57,7 +57,9 @@ func (s *stage) expectEnd(c *client, r *rand.Rand, order intent, isSaved bool) {
 	var saving sync.WaitGroup
 	var notSaved error
 	if isSaved {
-		saving.Go(func() { notSaved = mispredict.SubmitBy(s.ctx, s.network.ClusterFile, entry.Deadline{Time: last + 1}, tx.raw) })
+		saving.Go(func() {
+			notSaved = mispredict.SubmitBy(s.ctx, s.network.ClusterFile, entry.Deadline{Time: last + 1}, tx.raw)
+		})
 	}
 	answer := sendBy(c, pick(r, s.gateways), tx, last)
 	saving.Wait()
