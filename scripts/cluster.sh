@@ -3,7 +3,7 @@
 #
 # Where there is Go and npm, before the tree is copied:
 #   cluster.sh build                          bin/weft, and the workloads' bytecode
-#   cluster.sh lay-out sequencers HOST... gateways HOST... hosts HOST... [lanes HOST...] [relays HOST...] [history HOST...] [-- FLAGS of weft init]
+#   cluster.sh lay-out sequencers HOST... gateways HOST... hosts HOST... [lanes HOST...] [forerunners HOST...] [relays HOST...] [history HOST...] [-- FLAGS of weft init]
 # On each machine that was laid out; HOST is its own name, and DATA a folder of its own:
 #   cluster.sh start HOST DATA                starts its nodes, or those of them that are down, and waits until they are ready
 #   cluster.sh restart DATA TARGET            such as role:gateway,role:lane for a cold start
@@ -45,7 +45,7 @@ do_lay-out() {
 	local -A roles count=([relay]=0 [lane]=0)
 	while [ $# -gt 0 ] && word=$1 && shift && [ "$word" != -- ]; do
 		case $word in
-		sequencers | relays | gateways | lanes | hosts | history) role=${word%s} ;;
+		sequencers | relays | gateways | lanes | forerunners | hosts | history) role=${word%s} ;;
 		*)
 			[ -n "$role" ] || usage
 			[ -n "${roles[$word]:-}" ] || names+=("$word") roles[$word]=" zone=z$((${count[$role]:-0} % ${ZONES:-3}))"
