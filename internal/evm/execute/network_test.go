@@ -13,8 +13,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/finish"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/gateway/draft"
@@ -40,6 +42,8 @@ type network struct {
 	worker  *draft.Worker
 	replies []func()
 
+	relayCodes cache.Codes
+
 	entry   *entry.Entry
 	outcome *entry.Outcome
 	err     error
@@ -64,6 +68,7 @@ func newNetwork(pre types.GenesisAlloc) *network {
 	n := &network{
 		file: &cluster.File{ChainID: chainID, Groups: groups, Genesis: map[common.Address]cluster.Account{}},
 		log:  map[common.Hash][]byte{}, codes: lru.NewSizeConstrainedCache[common.Hash, []byte](256 << 20),
+		relayCodes: lru.NewSizeConstrainedCache[common.Hash, []byte](256 << 20),
 	}
 	for address, a := range pre {
 		n.file.Genesis[address] = cluster.Account{Balance: (*hexutil.Big)(a.Balance), Nonce: a.Nonce, Code: a.Code, Storage: a.Storage}
@@ -122,6 +127,19 @@ func (n *network) Execute(w *finish.Worker) {
 			w.Run(executor)
 		}
 	})
+}
+
+// The second run is a relay's.
+var (
+	roster        = agreement.NewRoster("gateway", []cluster.Node{{Name: "gateway"}, {Name: "relay", Role: cluster.Relay}}, nil)
+	relayExecutor = execute.NewIndependent(chainID)
+)
+
+func (n *network) Roster() *agreement.Roster { return roster }
+
+func (n *network) Rerun(_ string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error)) {
+	reply, _, err := rerun.Answer(relayExecutor, n.relayCodes, request)
+	n.later(func() { done(reply, err) })
 }
 
 func (n *network) later(reply func()) { n.replies = append(n.replies, reply) }
