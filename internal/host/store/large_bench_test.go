@@ -1,9 +1,14 @@
 package store_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"math/rand/v2"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +21,10 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 )
 
-var holders = flag.Int("holders", 1_000_000, "the number of balances in BenchmarkToken")
+var (
+	holders  = flag.Int("holders", 1_000_000, "the number of balances in BenchmarkToken")
+	cacheMiB = flag.Int64("cache", 0, "the store's CacheBytes in BenchmarkToken, in MiB")
+)
 
 // A token makes the results of payments.
 type token struct {
@@ -49,50 +57,139 @@ func (t *token) pay(n int, holder func() uint64) []protocol.Result {
 	return results
 }
 
-// BenchmarkToken fills a store with one token's balances. Then it reads two balances for each payment, as witnesses do, and applies
-// the payment. Its figures are for each payment, and the CPU figure includes flushes and compactions. Use -benchtime 1000000x.
-func BenchmarkToken(b *testing.B) {
-	const atOnce, betweenSyncs = 2000, 300_000
-	s, err := store.Open(vfs.Default, b.TempDir(), store.Options{})
-	must(b, err)
-	defer s.Close()
-	t, next := &token{balances: make([]uint32, *holders)}, uint64(0)
-	for range *holders / atOnce / 2 {
-		must(b, s.Apply(t.pay(atOnce, func() uint64 { next++; return next - 1 }), t.position))
+// A countedFS counts the bytes that are written to new files, and the reads of files.
+type countedFS struct {
+	vfs.FS
+	written, reads atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	fs *countedFS
+}
+
+func (c *countedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := c.FS.Create(name, category)
+	return countedFile{file, c}, err
+}
+
+func (c *countedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
 	}
-	must(b, s.Sync())
-	random := rand.New(rand.NewPCG(1, 2))
+	return countedFile{file, c}, nil
+}
+
+func (f countedFile) Write(p []byte) (int, error) {
+	f.fs.written.Add(int64(len(p)))
+	return f.File.Write(p)
+}
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.fs.reads.Add(1)
+	return f.File.ReadAt(p, offset)
+}
+
+// BenchmarkToken takes a store with one token's balances. It reads two of them for each payment, as witnesses do, on four goroutines.
+// Then it applies the payments. It syncs and prunes as a host would at 130,000 a second, if it kept results for 40 seconds.
+// Its figures are for each payment, and the CPU figure includes spills and compactions. Use -benchtime 4000000x.
+func BenchmarkToken(b *testing.B) {
+	const atOnce, readers, betweenSyncs, kept = 1000, 4, 650_000, 8 * 650_000
 	run := func(name string, holder func() uint64) {
 		b.Run(name, func(b *testing.B) {
+			if b.N < atOnce {
+				return
+			}
+			fs := &countedFS{FS: vfs.Default}
+			s, t := openToken(b, fs)
+			defer s.Close()
 			var making, reading, applying, longest time.Duration
-			began := processCPU()
+			var upkeep sync.WaitGroup
+			began, allocated, makingAllocs := processCPU(), allocations(), uint64(0)
+			fs.written.Store(0)
+			fs.reads.Store(0)
+			b.ResetTimer()
 			for done := 0; done < b.N; done += atOnce {
-				start := time.Now()
+				start, before := time.Now(), allocations()
 				results := t.pay(atOnce, holder)
-				making, start = making+time.Since(start), time.Now()
-				for _, r := range results {
-					for _, c := range r.Outcome.Changes {
-						if _, err := s.Get(c.Key, entry.Forever); err != nil {
-							b.Fatal(err)
-						}
-					}
+				making, makingAllocs, start = making+time.Since(start), makingAllocs+allocations()-before, time.Now()
+				var reads sync.WaitGroup
+				for part := range slices.Chunk(results, atOnce/readers) {
+					reads.Go(func() { readBalances(b, s, part) })
 				}
+				reads.Wait()
 				reading, start = reading+time.Since(start), time.Now()
 				must(b, s.Apply(results, t.position))
 				applying, longest = applying+time.Since(start), max(longest, time.Since(start))
-				if t.position%betweenSyncs == 0 {
-					go s.Sync()
+				if old := t.position - min(t.position, kept); t.position%betweenSyncs == 0 {
+					upkeep.Go(func() {
+						if err := s.Sync(); err != nil || old > 0 && s.Prune(old) != nil {
+							b.Error("the sync or the pruning failed:", err)
+						}
+					})
 				}
 			}
-			for unit, took := range map[string]time.Duration{"read": reading, "apply": applying, "cpu": processCPU() - began - making} {
-				b.ReportMetric(float64(took.Microseconds())/float64(b.N), unit+"-µs")
+			upkeep.Wait()
+			must(b, s.Sync())
+			b.StopTimer()
+			for unit, total := range map[string]int64{
+				"read-µs": reading.Microseconds(), "apply-µs": applying.Microseconds(), "cpu-µs": (processCPU() - began - making).Microseconds(),
+				"written-B": fs.written.Load(), "file-reads": fs.reads.Load(), "allocs": int64(allocations() - allocated - makingAllocs),
+			} {
+				b.ReportMetric(float64(total)/float64(b.N), unit)
 			}
 			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
 			b.ReportMetric(float64(s.DiskBytes()>>20), "disk-MiB")
 		})
 	}
+	random := rand.New(rand.NewPCG(1, 2))
 	run("zipf", rand.NewZipf(random, 1.01, 1, uint64(*holders-1)).Uint64)
 	run("uniform", func() uint64 { return random.Uint64N(uint64(*holders)) })
+}
+
+// openToken returns a store in which every holder has a balance of 1, and whose caches are empty.
+func openToken(b *testing.B, fs vfs.FS) (*store.Store, *token) {
+	dir, options := b.TempDir(), store.Options{CacheBytes: *cacheMiB << 20}
+	s, err := store.Open(fs, dir, options)
+	must(b, err)
+	must(b, s.Apply([]protocol.Result{{Outcome: new(entry.Outcome)}}, 0))
+	t, starts := &token{balances: slices.Repeat([]uint32{1}, *holders)}, make([][2]uint64, *holders)
+	for h := range starts {
+		slot := balanceOf(uint64(h)).Slot
+		starts[h] = [2]uint64{binary.BigEndian.Uint64(slot[:]), uint64(h)}
+	}
+	slices.SortFunc(starts, func(a, b [2]uint64) int { return cmp.Compare(a[0], b[0]) })
+	for table := range slices.Chunk(starts, 1<<19) {
+		must(b, s.Preload(b.Context(), func(yield func(entry.Key, common.Hash) bool) {
+			for i := 0; i < len(table) && yield(balanceOf(table[i][1]), word(1)); i++ {
+			}
+		}))
+	}
+	must(b, s.Close())
+	s, err = store.Open(fs, dir, options)
+	must(b, err)
+	return s, t
+}
+
+// readBalances checks those that were last written before this Apply.
+func readBalances(b *testing.B, s *store.Store, results []protocol.Result) {
+	stored, _ := s.Position()
+	for _, r := range results {
+		for _, c := range r.Outcome.Changes {
+			isStored := c.Before.Cmp(word(uint64(stored))) <= 0
+			if value, err := s.Get(c.Key, entry.Forever); err != nil || isStored && value != c.Before {
+				b.Errorf("a balance is %x and not %x: %v", value, c.Before, err)
+				return
+			}
+		}
+	}
+}
+
+func allocations() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // BenchmarkSlots reads a page of a token that has 80,000 changed balances in memory, as a busy one has before a spill.
