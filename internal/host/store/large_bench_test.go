@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"math/rand/v2"
+	"runtime"
 	"runtime/metrics"
 	"slices"
 	"sync"
@@ -15,15 +16,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sys/unix"
 
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/model/stored"
 )
 
 var (
 	holders  = flag.Int("holders", 1_000_000, "the number of balances in BenchmarkToken")
-	cacheMiB = flag.Int64("cache", 0, "the store's CacheBytes in BenchmarkToken, in MiB")
+	cacheMiB = flag.Int64("cache", 0, "the store's CacheBytes, in MiB")
+	recorded = flag.String("recorded", "", "a stopped host's state folder, for BenchmarkRecorded")
 )
 
 // A token makes the results of payments.
@@ -91,11 +95,8 @@ func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
-// BenchmarkToken takes a store with one token's balances. It reads two of them for each payment, as witnesses do, on four goroutines.
-// Then it applies the payments. It syncs and prunes as a host would at 130,000 a second, if it kept results for 40 seconds.
-// Its figures are for each payment, and the CPU figure includes spills and compactions. Use -benchtime 4000000x.
+// BenchmarkToken takes a store with one token's balances, and follows payments between its holders. Use -benchtime 4000000x.
 func BenchmarkToken(b *testing.B) {
-	const atOnce, readers, betweenSyncs, kept = 1000, 4, 650_000, 8 * 650_000
 	run := func(name string, holder func() uint64) {
 		b.Run(name, func(b *testing.B) {
 			if b.N < atOnce {
@@ -104,48 +105,115 @@ func BenchmarkToken(b *testing.B) {
 			fs := &countedFS{FS: vfs.Default}
 			s, t := openToken(b, fs)
 			defer s.Close()
-			var making, reading, applying, longest time.Duration
-			var upkeep sync.WaitGroup
-			began, allocated, makingAllocs := processCPU(), allocations(), uint64(0)
-			fs.written.Store(0)
-			fs.reads.Store(0)
-			b.ResetTimer()
-			for done := 0; done < b.N; done += atOnce {
-				start, before := time.Now(), allocations()
-				results := t.pay(atOnce, holder)
-				making, makingAllocs, start = making+time.Since(start), makingAllocs+allocations()-before, time.Now()
-				var reads sync.WaitGroup
-				for part := range slices.Chunk(results, atOnce/readers) {
-					reads.Go(func() { readBalances(b, s, part) })
-				}
-				reads.Wait()
-				reading, start = reading+time.Since(start), time.Now()
-				must(b, s.Apply(results, t.position))
-				applying, longest = applying+time.Since(start), max(longest, time.Since(start))
-				if old := t.position - min(t.position, kept); t.position%betweenSyncs == 0 {
-					upkeep.Go(func() {
-						if err := s.Sync(); err != nil || old > 0 && s.Prune(old) != nil {
-							b.Error("the sync or the pruning failed:", err)
-						}
-					})
-				}
-			}
-			upkeep.Wait()
-			must(b, s.Sync())
-			b.StopTimer()
-			for unit, total := range map[string]int64{
-				"read-µs": reading.Microseconds(), "apply-µs": applying.Microseconds(), "cpu-µs": (processCPU() - began - making).Microseconds(),
-				"written-B": fs.written.Load(), "file-reads": fs.reads.Load(), "allocs": int64(allocations() - allocated - makingAllocs),
-			} {
-				b.ReportMetric(float64(total)/float64(b.N), unit)
-			}
-			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
-			b.ReportMetric(float64(s.DiskBytes()>>20), "disk-MiB")
+			follow(b, fs, s, func() []protocol.Result { return t.pay(atOnce, holder) })
 		})
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	run("zipf", rand.NewZipf(random, 1.01, 1, uint64(*holders-1)).Uint64)
 	run("uniform", func() uint64 { return random.Uint64N(uint64(*holders)) })
+}
+
+// BenchmarkRecorded follows the results of a real host again and again. In each lap, the keys that are written only once are others.
+func BenchmarkRecorded(b *testing.B) {
+	if *recorded == "" || b.N < atOnce {
+		return
+	}
+	source, err := store.Open(vfs.Default, *recorded, store.Options{})
+	must(b, err)
+	var laps [][]byte
+	writes, options := map[entry.Key]int{}, store.Options{CacheBytes: *cacheMiB << 20}
+	for after, end := entry.Position(0), source.LastResult(); after < end; {
+		var page []protocol.Result
+		page, after, err = source.Results(after, 0, 1<<20)
+		must(b, err)
+		for _, r := range page {
+			if len(r.Outcome.Code) > 0 || len(r.Outcome.Changes) > 50 { // of the workload's set-up
+				continue
+			}
+			for _, c := range r.Outcome.Changes {
+				writes[c.Key]++
+				options.Group = c.Group
+			}
+			laps = append(laps, stored.AppendResult(nil, &r))
+		}
+	}
+	must(b, source.Close())
+	fs := &countedFS{FS: vfs.Default}
+	s, err := store.Open(fs, b.TempDir(), options)
+	must(b, err)
+	defer s.Close()
+	position, values := entry.Position(0), map[entry.Key]common.Hash{}
+	follow(b, fs, s, func() []protocol.Result {
+		results := make([]protocol.Result, atOnce)
+		for i := range results {
+			r, lap := &results[i], int(position)/len(laps)
+			must(b, stored.Result(laps[int(position)%len(laps)], r))
+			position++
+			r.Record.Position, r.Outcome.Position = position, position
+			for j := range r.Outcome.Changes {
+				if c := &r.Outcome.Changes[j]; writes[c.Key] > 1 {
+					if isChanged := c.Before != c.After; !isChanged || r.Outcome.Verdict == entry.Void {
+						c.After = values[c.Key]
+					}
+					c.Before, values[c.Key] = values[c.Key], c.After
+				} else if c.Key.Kind == entry.Storage {
+					c.Key.Slot[0], c.Before = c.Key.Slot[0]+byte(lap), common.Hash{}
+				} else {
+					c.Key.Address[19], c.Before = c.Key.Address[19]+byte(lap), common.Hash{}
+				}
+			}
+			r.Encoded = stored.AppendResult(nil, r)
+		}
+		return results
+	})
+}
+
+const atOnce = 1000
+
+// follow reads the keys that each result changes, as witnesses do, on four goroutines. Then it applies the results. It syncs and prunes
+// as a host would at 130,000 a second, if it kept results for 40 seconds. Its figures are for each result, and the CPU's includes spills and compactions.
+func follow(b *testing.B, fs *countedFS, s *store.Store, next func() []protocol.Result) {
+	const readers, betweenSyncs, kept = 4, 650_000, 8 * 650_000
+	var making, reading, applying, longest time.Duration
+	var upkeep sync.WaitGroup
+	began, allocated, makingAllocs := processCPU(), allocations(), uint64(0)
+	fs.written.Store(0)
+	fs.reads.Store(0)
+	b.ResetTimer()
+	for done := 0; done < b.N; done += atOnce {
+		runtime.LockOSThread()
+		cpu, before := threadCPU(), allocations()
+		results := next()
+		making, makingAllocs = making+threadCPU()-cpu, makingAllocs+allocations()-before
+		runtime.UnlockOSThread()
+		position, start := results[atOnce-1].Record.Position, time.Now()
+		var reads sync.WaitGroup
+		for part := range slices.Chunk(results, atOnce/readers) {
+			reads.Go(func() { readChanged(b, s, part) })
+		}
+		reads.Wait()
+		reading, start = reading+time.Since(start), time.Now()
+		must(b, s.Apply(results, position))
+		applying, longest = applying+time.Since(start), max(longest, time.Since(start))
+		if old := position - min(position, kept); position%betweenSyncs == 0 {
+			upkeep.Go(func() {
+				if err := s.Sync(); err != nil || old > 0 && s.Prune(old) != nil {
+					b.Error("the sync or the pruning failed:", err)
+				}
+			})
+		}
+	}
+	upkeep.Wait()
+	must(b, s.Sync())
+	b.StopTimer()
+	for unit, total := range map[string]int64{
+		"read-µs": reading.Microseconds(), "apply-µs": applying.Microseconds(), "cpu-µs": (processCPU() - began - making).Microseconds(),
+		"written-B": fs.written.Load(), "file-reads": fs.reads.Load(), "allocs": int64(allocations() - allocated - makingAllocs),
+	} {
+		b.ReportMetric(float64(total)/float64(b.N), unit)
+	}
+	b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+	b.ReportMetric(float64(s.DiskBytes()>>20), "disk-MiB")
 }
 
 // openToken returns a store in which every holder has a balance of 1, and whose caches are empty.
@@ -172,18 +240,24 @@ func openToken(b *testing.B, fs vfs.FS) (*store.Store, *token) {
 	return s, t
 }
 
-// readBalances checks those that were last written before this Apply.
-func readBalances(b *testing.B, s *store.Store, results []protocol.Result) {
-	stored, _ := s.Position()
+// readChanged checks that each key is as the store's last Apply left it, if the value shows that.
+func readChanged(b *testing.B, s *store.Store, results []protocol.Result) {
+	end, _ := s.Position()
 	for _, r := range results {
 		for _, c := range r.Outcome.Changes {
-			isStored := c.Before.Cmp(word(uint64(stored))) <= 0
-			if value, err := s.Get(c.Key, entry.Forever); err != nil || isStored && value != c.Before {
-				b.Errorf("a balance is %x and not %x: %v", value, c.Before, err)
+			isKnown := *recorded == "" && c.Before.Cmp(word(uint64(end))) <= 0 // a token's balance is its writer's position
+			if value, err := s.Get(c.Key, entry.Forever); err != nil || isKnown && value != c.Before {
+				b.Errorf("a value is %x and not %x: %v", value, c.Before, err)
 				return
 			}
 		}
 	}
+}
+
+func threadCPU() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used)
+	return time.Duration(used.Nano())
 }
 
 func allocations() uint64 {
