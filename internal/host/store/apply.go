@@ -22,8 +22,6 @@ const (
 	// checkedKeys is how many keys of each Apply are compared with the disk:
 	// all of a quiet group's, and likely the hot ones of a busy group's.
 	checkedKeys = 8
-	// epochResults bounds an epoch, and so the history that each compaction rewrites.
-	epochResults = 1 << 18
 	// keptTallies covers a quiet group's results of several seconds.
 	keptTallies = 512
 	// keptWrites bounds the scratch space that outlives an Apply.
@@ -84,21 +82,16 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 			return err
 		}
 	}
-	if err := s.verify(w.writes[:min(len(w.writes), checkedKeys)]); err != nil {
+	if err := s.verify(&w.writeSet); err != nil {
 		return err
 	}
 	s.addToPacks(&h, w.results)
-	s.buffer.absorb(w.writes)
+	s.buffer.absorb(&w.writeSet)
 	s.buffer.bytes += s.owners.absorb()
 	s.head.Store(&h)
 	s.unsaved = true
-	if s.inEpoch += len(results); s.inEpoch >= epochResults {
-		return s.startEpoch()
-	}
-	if s.buffer.bytes >= s.maxBufferBytes {
-		return s.spill()
-	}
-	return nil
+	s.inEpoch += len(results)
+	return s.spillIfFull()
 }
 
 func (h *head) advance(results []protocol.Result, through entry.Position) error {
@@ -118,7 +111,7 @@ func (h *head) advance(results []protocol.Result, through entry.Position) error 
 }
 
 func (w *scratch) reset() {
-	if len(w.writes) > keptWrites {
+	if w.count > keptWrites {
 		*w = scratch{}
 	}
 	w.empty()
@@ -287,9 +280,9 @@ func (w *scratch) writeOf(c *entry.Change) *write {
 	return k
 }
 
-func (s *Store) verify(writes []write) error {
-	for i := range writes {
-		k := &writes[i]
+func (s *Store) verify(writes *writeSet) error {
+	for i := range min(writes.count, checkedKeys) {
+		k := writes.at(i)
 		stored, err := s.version(&k.key, entry.Forever)
 		if err != nil {
 			return err

@@ -17,7 +17,7 @@ const (
 	maxLayers      = 4
 	// surveyKeys is how many of the database's keys are added at a time.
 	surveyKeys = 1 << 16
-	// A state of this size has more keys than all layers hold. To survey it would hold up Apply for nothing.
+	// A state of this size has more keys than all layers hold. To survey it would be work for nothing.
 	unfilteredBytes = 1 << 30
 )
 
@@ -75,10 +75,12 @@ func (s *Store) IsSurveying() bool {
 }
 
 // survey adds some more of the database's keys to the filter. Keys that are
-// written meanwhile are added by Apply. The caller holds s.writing, or is Open.
+// written meanwhile are added by Apply, which does not wait.
 func (s *Store) survey() error {
+	s.surveying.Lock()
+	defer s.surveying.Unlock()
 	b := &s.buffer
-	if b.filter.surveyed || b.filter.full {
+	if !s.IsSurveying() {
 		return nil
 	}
 	if size, err := s.db.EstimateDiskUsage([]byte{newestSpace}, []byte{newestSpace + 1}); err == nil && size > unfilteredBytes {

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -45,7 +48,8 @@ type ownerRecords struct {
 type owners struct {
 	applying  ownerRecords // of the Apply under way, which may yet fail
 	unspilled ownerRecords
-	contracts map[common.Address]contractOwners // a cache, which has all of unspilled.contracts
+	frozen    ownerRecords                      // of the spill under way, which reads them without the lock
+	contracts map[common.Address]contractOwners // a cache, which has all of unspilled and frozen
 
 	credits    map[creditor]credit // all
 	lastCredit entry.Position      // the highest in credits
@@ -56,7 +60,7 @@ func newOwnerRecords() ownerRecords {
 }
 
 func newOwners() owners {
-	return owners{applying: newOwnerRecords(), unspilled: newOwnerRecords(), contracts: map[common.Address]contractOwners{}, credits: map[creditor]credit{}}
+	return owners{applying: newOwnerRecords(), unspilled: newOwnerRecords(), frozen: newOwnerRecords(), contracts: map[common.Address]contractOwners{}, credits: map[creditor]credit{}}
 }
 
 // empty also gives back the memory of a large change.
@@ -219,6 +223,9 @@ func (s *Store) ownerOf(key *entry.Key) (keyOwner, error) {
 		record, changed = s.owners.unspilled.keys[*key]
 	}
 	if !changed {
+		record, changed = s.owners.frozen.keys[*key]
+	}
+	if !changed {
 		record, err = s.storedKeyOwner(key)
 	}
 	if err != nil || !record.recorded {
@@ -301,33 +308,61 @@ func (o *owners) absorb() (bytes int) {
 	return (len(o.applying.keys) + len(o.applying.contracts)) * writeBytes / 2
 }
 
-// put adds the unspilled records to the batch of a spill.
-func (o *owners) put(batch *pebble.Batch) {
-	var key []byte
-	var value [3]byte
-	for k, record := range o.unspilled.keys {
-		if key = ownerKey(key[:0], &k); record.recorded {
-			put(batch, key, binary.BigEndian.AppendUint16(value[:0], record.owner))
+// freeze hands the unspilled records to a spill.
+func (o *owners) freeze() *ownerRecords {
+	o.frozen, o.unspilled = o.unspilled, o.frozen
+	return &o.frozen
+}
+
+// dropFrozen follows freeze, once the database has the records.
+func (o *owners) dropFrozen() {
+	if o.frozen.empty(); len(o.contracts) > maxCachedContracts {
+		o.contracts = maps.Clone(o.unspilled.contracts)
+	}
+}
+
+func (r *ownerRecords) putCredits(to records) {
+	for key, total := range byKey(r.credits, creditor.key) {
+		put(to, key, total.encode())
+	}
+}
+
+func (r *ownerRecords) putKeys(to records) {
+	var value [2]byte
+	for key, record := range byKey(r.keys, func(k entry.Key) []byte { return ownerKey(make([]byte, 0, 1+maxKeyBytes), &k) }) {
+		if record.recorded {
+			put(to, key, binary.BigEndian.AppendUint16(value[:0], record.owner))
 		} else {
-			_ = batch.Delete(key, nil) // as in put
+			_ = to.Delete(key, nil) // as in put
 		}
 	}
-	for address, contract := range o.unspilled.contracts {
+}
+
+func (r *ownerRecords) putContracts(to records) {
+	var value [3]byte
+	for key, contract := range byKey(r.contracts, contractOwnersKey) {
 		binary.BigEndian.PutUint16(value[:], contract.usual)
 		if value[2] = 0; contract.mixed {
 			value[2] = 1
 		}
-		put(batch, contractOwnersKey(address), value[:])
-	}
-	for who, total := range o.unspilled.credits {
-		put(batch, who.key(), total.encode())
+		put(to, key, value[:])
 	}
 }
 
-// spilled follows put, once the database has the batch.
-func (o *owners) spilled() {
-	if o.unspilled.empty(); len(o.contracts) > maxCachedContracts {
-		clear(o.contracts)
+// byKey gives a map's values with their keys in the database, in the order of those.
+func byKey[K comparable, V any](m map[K]V, keyOf func(K) []byte) iter.Seq2[[]byte, V] {
+	type record struct {
+		key   []byte
+		value V
+	}
+	sorted := make([]record, 0, len(m))
+	for k, v := range m {
+		sorted = append(sorted, record{keyOf(k), v})
+	}
+	slices.SortFunc(sorted, func(a, b record) int { return bytes.Compare(a.key, b.key) })
+	return func(yield func([]byte, V) bool) {
+		for i := 0; i < len(sorted) && yield(sorted[i].key, sorted[i].value); i++ {
+		}
 	}
 }
 

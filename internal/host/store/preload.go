@@ -1,19 +1,15 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/database"
 )
 
 // Preload adds one table of keys to a store that is at the genesis. They come in order, are not zero, and are new to the store.
@@ -28,25 +24,15 @@ func (s *Store) Preload(ctx context.Context, values iter.Seq2[entry.Key, common.
 	if position, started := s.Position(); !started || position > 0 {
 		return errors.New("store: keys can be preloaded only at the genesis")
 	}
-	path := s.fs.PathJoin(s.dir, fmt.Sprintf("preload-%x", rand.Uint64()))
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.lastLevel)
+	table := &database.Tables{FS: s.fs, Dir: s.dir, Layout: func([]byte) (sstable.WriterOptions, []byte) { return s.lastLevel, nil }}
 	var weight uint64
 	var key, value []byte
 	for k, v := range values {
 		weight += Weight(&k, &v)
 		key, value = newestKey(key[:0], &k), (&version{0, v}).append(value[:0])
-		if err = table.Set(key, value); err != nil {
-			break
-		}
+		put(table, key, value)
 	}
-	if err := cmp.Or(err, table.Close()); err != nil {
-		return err
-	}
-	if err := s.db.Ingest(ctx, []string{path}); err != nil {
+	if err := table.Ingest(ctx, s.db); err != nil {
 		return err
 	}
 	s.writing.Lock()

@@ -91,13 +91,15 @@ func (b *buffer) spillCount() uint64 {
 func (b *buffer) slotsOf(address common.Address, isWanted func(*common.Hash) bool, spills uint64) (slots []protocol.Slot, isWhole bool) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for i := 0; b.spills == spills && i < len(b.writes); i++ {
-		if w := &b.writes[i]; w.key.Address == address && w.key.Kind == entry.Storage && isWanted(&w.key.Slot) {
-			slots = append(slots, protocol.Slot{Key: w.key.Slot, Value: w.newest.value})
-		}
-		if i%writesPerLock == writesPerLock-1 {
-			b.mu.RUnlock()
-			b.mu.RLock()
+	for _, g := range [...]*generation{b.frozen, b.active} { // oldest first
+		for i := 0; g != nil && b.spills == spills && i < g.count; i++ {
+			if w := g.at(i); w.key.Address == address && w.key.Kind == entry.Storage && isWanted(&w.key.Slot) {
+				slots = append(slots, protocol.Slot{Key: w.key.Slot, Value: w.newest.value})
+			}
+			if i%writesPerLock == writesPerLock-1 {
+				b.mu.RUnlock()
+				b.mu.RLock()
+			}
 		}
 	}
 	return slots, b.spills == spills

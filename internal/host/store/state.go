@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -43,27 +44,32 @@ func (s *Store) rewind(key *entry.Key, newest version, at entry.Position) (value
 	if newest.position <= at {
 		return newest.value, nil
 	}
-	for _, epoch := range s.head.Load().epochsFrom(at + 1) {
-		if err := s.retained(at); err != nil {
-			return zero, err
-		}
-		found := false
-		err := s.iterate(versionsKey(nil, epoch, key, at+1), versionsKey(nil, epoch, key, entry.Forever), func(it *pebble.Iterator) error {
-			if found = it.First(); !found {
-				return nil
+	epochs, found := s.head.Load().epochsFrom(at+1), false
+	err = s.iterate(epochKey(nil, epochs[0]), []byte{historySpace + 1}, func(it *pebble.Iterator) error {
+		var from, to []byte
+		for _, epoch := range epochs {
+			from, to = versionsKey(from[:0], epoch, key, at+1), versionsKey(to[:0], epoch, key, entry.Forever)
+			if found = it.SeekGEWithLimit(from, to) == pebble.IterValid && bytes.Compare(it.Key(), to) < 0; found {
+				break
 			}
-			for versions := it.Value(); ; {
-				position, before, rest, err := cutItem(versions)
-				if err != nil || position > at {
-					value = common.BytesToHash(before)
-					return err
-				}
-				versions = rest
+			if err := cmp.Or(it.Error(), s.retained(at)); err != nil {
+				return err
 			}
-		})
-		if found || err != nil {
-			return value, err
 		}
+		if !found {
+			return nil
+		}
+		for versions := it.Value(); ; {
+			position, before, rest, err := cutItem(versions)
+			if err != nil || position > at {
+				value = common.BytesToHash(before)
+				return err
+			}
+			versions = rest
+		}
+	})
+	if found || err != nil {
+		return value, err
 	}
 	if err := s.retained(at); err != nil {
 		return zero, err
@@ -104,7 +110,7 @@ func (s *Store) Scan(request *protocol.ScanRequest) (*protocol.ScanReply, error)
 		return nil, err
 	}
 	if request.At >= s.head.Load().spilled {
-		if _, err := s.save(); err != nil {
+		if err := s.save(); err != nil {
 			return nil, err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +45,7 @@ type Options struct {
 	// Contradicted is called by Apply.
 	Contradicted func(Contradiction)
 	Log          *slog.Logger
-	// CacheBytes bounds the memory for cached blocks. Cached keys and unflushed writes take up to two thirds as much again.
+	// CacheBytes bounds the memory for cached blocks. Cached keys and unflushed writes take up to as much again.
 	// It is taken only as it is used.
 	CacheBytes int64
 	// Unfiltered is for a store that may be damaged. It does without the filter, for which all keys are read.
@@ -59,6 +58,7 @@ type Options struct {
 type Store struct {
 	fs             vfs.FS
 	dir            string
+	log            *slog.Logger
 	db             *pebble.DB
 	blocks         *pebble.Cache
 	lastLevel      sstable.WriterOptions
@@ -75,36 +75,43 @@ type Store struct {
 	checks         atomic.Pointer[Checks]
 	idleness       atomic.Pointer[time.Timer]
 	uncompactable  atomic.Bool
+	isBusy         atomic.Bool // it has had a large spill
 	broken         context.Context
 	fail           context.CancelCauseFunc
 
 	open   sync.RWMutex // read-held by every use of db
 	closed bool
+	spills sync.WaitGroup // which use db without open
 
 	writing     sync.Mutex
-	unsaved     bool // head is ahead of its record
+	spilling    *spill // nil unless one is under way
+	unsaved     bool   // head is ahead of the last spill
 	savedChecks Checks
 	run         checkedRun
 	savedProof  protocol.Proof
 	inEpoch     int // results since the epoch began, or the store was opened
 	scratch     scratch
 	owners      owners
-	unsurveyed  []byte // the first key that the filter has yet to be told of
+
+	surveying  sync.Mutex
+	unsurveyed []byte // the first key that the filter has yet to be told of
 }
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	s := &Store{fs: fs, dir: dir, group: options.Group, contradicted: options.Contradicted, owners: newOwners()}
+	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
+	s := &Store{fs: fs, dir: dir, log: options.Log, group: options.Group, contradicted: options.Contradicted, owners: newOwners()}
 	if s.contradicted == nil {
 		s.contradicted = func(Contradiction) {}
 	}
+	s.buffer.active = new(generation)
 	s.broken, s.fail = context.WithCancelCause(context.Background())
 	if err := Inspect(fs, dir); err != nil {
 		return nil, err
 	}
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	var isOpen atomic.Bool
-	tuned := tune(fs, options, func(err error) {
+	tuned := tune(fs, options, &s.isBusy, func(err error) {
 		if isOpen.Load() || !options.Uncompacted { // a blob file that is missing need not keep the rest from being read
 			s.corrupt(err)
 		}
@@ -120,7 +127,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if options.Uncompacted {
 		tuned.DisableAutomaticCompactions, tuned.L0StopWritesThreshold = true, 1<<30
 	}
-	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/8)
+	s.blocks, s.maxBufferBytes = tuned.Cache, int(options.CacheBytes/4)
 	s.buffer.cached.mostKeys = int(options.CacheBytes / 2 / cachedKeyBytes)
 	db, err := database.Open(dir, compat.Store, tuned)
 	if err != nil {
@@ -141,7 +148,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.head.Store(h)
-	s.buffer.after = h.position
+	s.buffer.active.after = h.position
 	s.durable.Store(uint64(h.position))
 	return s, nil
 }
@@ -158,6 +165,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	s.spills.Wait()
 	if timer := s.idleness.Load(); timer != nil {
 		timer.Stop()
 	}
@@ -213,18 +221,12 @@ func (s *Store) Sync() error {
 	if s.syncingSince.CompareAndSwap(nil, new(time.Now())) {
 		defer s.syncingSince.Store(nil)
 	}
-	position, err := s.save()
-	if err != nil {
+	position, _ := s.Position()
+	if err := s.save(); err != nil {
 		return err
 	}
-	flushed, err := s.db.AsyncFlush()
-	if err != nil {
+	if err := cmp.Or(s.flush(), s.survey()); err != nil {
 		return err
-	}
-	select {
-	case <-flushed:
-	case <-s.Broken():
-		return s.Err()
 	}
 	for old := s.durable.Load(); old < uint64(position) && !s.durable.CompareAndSwap(old, uint64(position)); {
 		old = s.durable.Load()
@@ -245,14 +247,11 @@ func (s *Store) RunScrubber(ctx context.Context, scrubber *database.Scrubber) {
 	scrubber.Run(ctx, s.db)
 }
 
-// save spills the buffer, and returns the position that the database has then reached.
-func (s *Store) save() (entry.Position, error) {
+// save returns once the database has everything that was applied before the call.
+func (s *Store) save() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.spill(); err != nil {
-		return 0, err
-	}
-	return s.head.Load().position, s.survey()
+	return s.spillAll(false)
 }
 
 // Checkpoint makes dir, which must not exist, a store of its own that holds
@@ -294,7 +293,7 @@ func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if h := s.head.Load(); h.lastResult > h.epoch() {
-		if err := s.startEpoch(); err != nil {
+		if err := s.spillAll(true); err != nil {
 			return nil, err
 		}
 	}
@@ -309,21 +308,10 @@ func (s *Store) expire(before entry.Position) (*pebble.IterOptions, error) {
 	if s.unsaved = h.started; expired == nil {
 		return nil, nil
 	}
-	if err := s.spill(); err != nil { // and so that one who comes after a crash does
+	if err := s.spillAll(false); err != nil { // and so that one who comes after a crash does
 		return nil, err
 	}
 	return expired, s.db.DeleteRange(packKey(nil, 0), packKey(nil, h.oldest), pebble.NoSync)
-}
-
-// startEpoch takes effect with the next spill, so readers know an epoch before it has records.
-func (s *Store) startEpoch() error {
-	if err := s.spill(); err != nil {
-		return err
-	}
-	h := *s.head.Load()
-	h.epochs, s.inEpoch = append(slices.Clip(h.epochs), h.position), 0
-	s.head.Store(&h)
-	return nil
 }
 
 // dropZeros removes the keys that became zero in the expired epochs and stayed
@@ -348,6 +336,9 @@ func (s *Store) dropZeros(expired *pebble.IterOptions) error {
 func (s *Store) dropZero(key []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if s.buffer.isChanged(new(parseKey(key[1:]))) { // a spill may write it between the look-up and the deletion
+		return nil
+	}
 	var v version
 	found, err := s.lookup(key, v.decode)
 	if err != nil || !found || v.value != zero || v.position > s.head.Load().oldest {

@@ -249,36 +249,40 @@ func TestAgreesWithAModelThroughCrashes(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m, fs := &model{Rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
-			s := open(t, fs)
-			must(t, s.Apply(m.grow(2), m.through))
-			must(t, s.Sync())
-			recent := func() entry.Position { return m.through - min(m.through, entry.Position(m.IntN(400))) }
-			for range 250 {
-				switch m.IntN(12) {
-				case 0:
-					must(t, s.Sync())
-				case 1, 2:
-					must(t, s.Prune(recent()/8*7))
-				case 3:
-					durable := s.Durable()
-					fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.IntN(2) * 50, RNG: m.Rand})
-					must(t, s.Close())
-					s = open(t, fs)
-					if m.through, _ = s.Position(); m.through < durable {
-						t.Fatalf("came back at %d, but %d was durable", m.through, durable)
-					}
-					m.results = m.between(0, m.through)
-				default:
-					must(t, s.Apply(m.grow(m.IntN(40)), m.through))
-				}
-				a, b := max(recent(), 1), max(recent(), 1)
-				m.checkSlots(t, s)
-				m.checkResults(t, s, min(a, b), max(a, b)) // first, because a scan empties the buffer
-				m.checkState(t, s, a)
-				m.checkResults(t, s, min(a, b), max(a, b))
-			}
+			agreeWithAModel(t, seed, open)
 		})
+	}
+}
+
+func agreeWithAModel(t *testing.T, seed uint64, open func(testing.TB, vfs.FS) *store.Store) {
+	m, fs := &model{Rand: rand.New(rand.NewPCG(seed, 0))}, vfs.NewCrashableMem()
+	s := open(t, fs)
+	must(t, s.Apply(m.grow(2), m.through))
+	must(t, s.Sync())
+	recent := func() entry.Position { return m.through - min(m.through, entry.Position(m.IntN(400))) }
+	for range 250 {
+		switch m.IntN(12) {
+		case 0:
+			must(t, s.Sync())
+		case 1, 2:
+			must(t, s.Prune(recent()/8*7))
+		case 3:
+			durable := s.Durable()
+			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: m.IntN(2) * 50, RNG: m.Rand})
+			must(t, s.Close())
+			s = open(t, fs)
+			if m.through, _ = s.Position(); m.through < durable {
+				t.Fatalf("came back at %d, but %d was durable", m.through, durable)
+			}
+			m.results = m.between(0, m.through)
+		default:
+			must(t, s.Apply(m.grow(m.IntN(40)), m.through))
+		}
+		a, b := max(recent(), 1), max(recent(), 1)
+		m.checkSlots(t, s)
+		m.checkResults(t, s, min(a, b), max(a, b)) // first, because a scan empties the buffer
+		m.checkState(t, s, a)
+		m.checkResults(t, s, min(a, b), max(a, b))
 	}
 }
 
