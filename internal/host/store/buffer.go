@@ -42,6 +42,13 @@ type buffer struct {
 type generation struct {
 	writeSet
 	after entry.Position
+	// sortKeys has that of each write. A search for a page of slots reads these, which take a twentieth of the writes' memory.
+	sortKeys []uint64
+}
+
+// sortKeyOf is a few bits of a key's address, and then the start of its slot. So it never falls as a contract's slots rise.
+func sortKeyOf(address *common.Address, slot *common.Hash) uint64 {
+	return uint64(address[18])<<56 | uint64(address[19])<<48 | binary.BigEndian.Uint64(slot[:])>>16
 }
 
 // absorb takes over what an Apply changed.
@@ -56,6 +63,7 @@ func (b *buffer) absorb(writes *writeSet) {
 		held := b.active.find(&k.key, k.hash)
 		if held == nil {
 			held, b.bytes = b.active.add(&k.key, k.hash), b.bytes+writeBytes
+			b.active.sortKeys = append(b.active.sortKeys, sortKeyOf(&k.key.Address, &k.key.Slot))
 			b.filter.add(k.hash)
 			b.cached.remove(&k.key, k.hash)
 		}
@@ -140,6 +148,7 @@ func (b *buffer) dropFrozen() {
 	b.spills++
 	b.mu.Unlock()
 	written.recycle()
+	written.sortKeys = make([]uint64, 0, len(written.pages)*pageWrites)
 	b.mu.Lock()
 	b.spare = written
 	b.mu.Unlock()
@@ -151,7 +160,7 @@ func (b *buffer) shrink() {
 	defer b.mu.Unlock()
 	b.cached, b.spare = keyCache{mostKeys: b.cached.mostKeys}, nil
 	if b.active.count == 0 {
-		b.active.writeSet = writeSet{}
+		*b.active = generation{after: b.active.after}
 	}
 }
 

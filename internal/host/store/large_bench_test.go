@@ -27,6 +27,7 @@ import (
 var (
 	holders  = flag.Int("holders", 1_000_000, "the number of balances in BenchmarkToken")
 	cacheMiB = flag.Int64("cache", 0, "the store's CacheBytes, in MiB")
+	uncached = flag.Bool("uncached", false, "have the system forget what the store reads, as if its state were far larger than memory")
 	recorded = flag.String("recorded", "", "a stopped host's state folder, for BenchmarkRecorded")
 )
 
@@ -91,7 +92,9 @@ func (f countedFile) Write(p []byte) (int, error) {
 }
 
 func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.fs.reads.Add(1)
+	if f.fs.reads.Add(1); *uncached {
+		defer unix.Fadvise(int(f.Fd()), offset&^0xfff, int64(len(p))+0x2000, unix.FADV_DONTNEED)
+	}
 	return f.File.ReadAt(p, offset)
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	mostPageTries = 3
 	// A search of the buffer lets writers in after so many keys, since every witness queues behind a writer that waits.
-	writesPerLock = 2048
+	writesPerLock = 1 << 15
 )
 
 // Slots returns the newest values of a contract's slots, with the caller's newer ones, oldest first, on top.
@@ -39,7 +39,11 @@ func (s *Store) Slots(request *protocol.SlotsRequest, newer []protocol.Slot) (*p
 		if stored, err = s.storedSlots(request, limit); err != nil {
 			return nil, err
 		}
-		buffered, isWhole = s.buffer.slotsOf(request.Address, isInPage, spills)
+		last := common.MaxHash
+		if len(stored) > limit {
+			last = stored[limit].Key
+		}
+		buffered, isWhole = s.buffer.slotsOf(request.Address, request.Start, last, spills)
 	}
 
 	changed := map[common.Hash]common.Hash{}
@@ -87,19 +91,25 @@ func (b *buffer) spillCount() uint64 {
 	return b.spills
 }
 
-// slotsOf returns the wanted ones of a contract's changed slots. isWhole is false if the count of spills is no longer the given one.
-func (b *buffer) slotsOf(address common.Address, isWanted func(*common.Hash) bool, spills uint64) (slots []protocol.Slot, isWhole bool) {
+// slotsOf returns a contract's changed slots from first to last, and perhaps a few more. isWhole is false if the count of spills is no longer the given one.
+func (b *buffer) slotsOf(address common.Address, first, last common.Hash, spills uint64) (slots []protocol.Slot, isWhole bool) {
+	lowest, highest := sortKeyOf(&address, &first), sortKeyOf(&address, &last)
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	for _, g := range [...]*generation{b.frozen, b.active} { // oldest first
-		for i := 0; g != nil && b.spills == spills && i < g.count; i++ {
-			if w := g.at(i); w.key.Address == address && w.key.Kind == entry.Storage && isWanted(&w.key.Slot) {
-				slots = append(slots, protocol.Slot{Key: w.key.Slot, Value: w.newest.value})
+		for from := 0; g != nil && b.spills == spills && from < g.count; {
+			sortKeys := g.sortKeys[from:min(from+writesPerLock, g.count)]
+			for i, sortKey := range sortKeys {
+				if sortKey-lowest > highest-lowest {
+					continue
+				}
+				if w := g.at(from + i); w.key.Address == address && w.key.Kind == entry.Storage {
+					slots = append(slots, protocol.Slot{Key: w.key.Slot, Value: w.newest.value})
+				}
 			}
-			if i%writesPerLock == writesPerLock-1 {
-				b.mu.RUnlock()
-				b.mu.RLock()
-			}
+			from += len(sortKeys)
+			b.mu.RUnlock()
+			b.mu.RLock()
 		}
 	}
 	return slots, b.spills == spills
