@@ -58,7 +58,7 @@ func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "balance",
 		Short: "Even out the hosts over the machines, and the contracts over the groups",
-		Long:  "Even out the hosts over the machines and zones, and then the contracts over the groups.\nWhat you have placed with \"weft move\" stays where it is.",
+		Long:  "Even out the hosts over the machines and zones, and then the contracts over the groups.\nWhat you have placed with \"weft move\" stays where it is.\nBy load, the hosts of a busy group count as many, so that they get machines of their own. Later repairs and balances keep to that.",
 		Args:  cobra.NoArgs,
 	}
 	dryRun := dryRunFlag(cmd)

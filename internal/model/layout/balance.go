@@ -14,6 +14,7 @@ type Shift struct {
 }
 
 // Even plans the shifts that part replicas which share a machine or a zone, and that give each machine its weight's share of the hosts.
+// A busy group's host is shifted only away from other busy ones. Otherwise its neighbours leave, since they are cheap to copy.
 // The nodes must be the layout's own. Those of one group must be shifted in the order given.
 func (l *Layout) Even(nodes []cluster.Node) (shifts []Shift) {
 	hosts := slices.DeleteFunc(slices.Clone(nodes), func(n cluster.Node) bool { return n.Role != cluster.Host || n.Archive || l.siteOf(n) == nil })
@@ -47,14 +48,18 @@ func (l *Layout) siteOf(n cluster.Node) *site {
 // need says how urgent it is to shift a host to a site, and why, or nothing if that would gain nothing.
 func (l *Layout) need(n cluster.Node, to *site) (_ []float64, why string) {
 	from := l.siteOf(n)
-	load := float64(from.nodes[n.Role]) / from.Weights[n.Role] // infinite if the machine no longer takes hosts
+	load := from.load(n.Role) / from.Weights[n.Role] // infinite if the machine no longer takes hosts
+	extra := l.extra[SetOf(n)]
 	here, there := l.othersIn(n.Zone, n), l.othersIn(to.Zone, n)
 	switch {
 	case slices.ContainsFunc(l.sets[SetOf(n)], func(m member) bool { return m.site == from && m.name != n.Name }):
 		return []float64{3, load}, "it shares a machine with a replica"
 	case there < here:
 		return []float64{2, load}, "it shares a zone with a replica"
-	case there == here && float64(to.nodes[n.Role]+1)/to.Weights[n.Role] < load:
+	case there > here:
+	case extra > 0 && float64(to.extra+extra)/to.Weights[n.Role] < float64(from.extra)/from.Weights[n.Role]:
+		return []float64{1.5, load}, from.Address + " has more than its share of busy hosts"
+	case extra == 0 && (to.load(n.Role)+1)/to.Weights[n.Role] < load:
 		return []float64{1, load}, from.Address + " has more than its share"
 	}
 	return nil, ""

@@ -1,7 +1,7 @@
 // Package layout decides which machine a node runs on. A new network, the healer, a drain and a balance all plan with it.
 //
 // Replicas never share a machine, and are spread evenly over the zones. Any other set has a node in each zone before it has two in one.
-// Within that, each machine gets its weight's share.
+// Within that, each machine gets its weight's share, in which a busy group's host counts as many.
 package layout
 
 import (
@@ -12,6 +12,15 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+)
+
+const (
+	// BusyRate is the entries a second from which a group is busy.
+	BusyRate = 1000
+	// A busy host counts as one more for each ratePerHost. About 600 entries a second take as much CPU as
+	// a quiet host does, but a busy one needs idle cores too, or all wait for it. See journal/machines-and-healing.md.
+	ratePerHost = 250
 )
 
 // Ports says where each machine's port numbers start.
@@ -58,6 +67,7 @@ type Layout struct {
 	sites     []*site
 	byAddress map[string]*site // by cluster.CanonicalMachine
 	sets      map[Set][]member
+	extra     map[Set]int     // how many more nodes each host of a busy group counts as
 	listening map[string]bool // addresses with their ports. Those of a node that has left stay taken, as it may still run
 	stems     map[string]bool // names without their machine's, of present and former nodes
 }
@@ -67,6 +77,7 @@ type site struct {
 	cluster.Machine
 	nodes  map[cluster.Role]int
 	total  int
+	extra  int // the sum of its hosts' Layout.extra
 	firsts int // nodes that are the first of their set
 }
 
@@ -77,7 +88,7 @@ type member struct {
 
 // New returns the layout of some nodes, which may also be on other machines than these. Retired has the names of former nodes.
 func New(machines []cluster.Machine, nodes []cluster.Node, retired []string, ports Ports) *Layout {
-	l := &Layout{ports: ports, byAddress: map[string]*site{}, sets: map[Set][]member{}, listening: map[string]bool{}, stems: map[string]bool{}}
+	l := &Layout{ports: ports, byAddress: map[string]*site{}, sets: map[Set][]member{}, extra: map[Set]int{}, listening: map[string]bool{}, stems: map[string]bool{}}
 	for _, m := range machines {
 		s := &site{Machine: m, nodes: map[cluster.Role]int{}}
 		l.sites, l.byAddress[cluster.CanonicalMachine(m.Address)] = append(l.sites, s), s
@@ -91,6 +102,30 @@ func New(machines []cluster.Machine, nodes []cluster.Node, retired []string, por
 	return l
 }
 
+// Weigh has the hosts of some groups count as several each. It comes once, before any planning.
+func (l *Layout) Weigh(busy []protocol.BusyGroup) {
+	for _, g := range busy {
+		set := Set{Role: cluster.Host, Group: g.Group}
+		l.extra[set] = int(g.Rate / ratePerHost)
+		for _, m := range l.sets[set] {
+			if m.site != nil {
+				m.site.extra += l.extra[set]
+			}
+		}
+	}
+}
+
+// sizeOf returns how many nodes one counts as.
+func (l *Layout) sizeOf(n cluster.Node) float64 { return float64(1 + l.extra[SetOf(n)]) }
+
+// load returns how many nodes of a role the site counts as having.
+func (s *site) load(role cluster.Role) float64 {
+	if role == cluster.Host {
+		return float64(s.nodes[role] + s.extra)
+	}
+	return float64(s.nodes[role])
+}
+
 func (l *Layout) note(n cluster.Node) {
 	set, s := SetOf(n), l.byAddress[cluster.CanonicalMachine(n.Machine())]
 	l.sets[set], l.stems[stemOf(n.Name)] = append(l.sets[set], member{n.Name, n.Zone, s}), true
@@ -102,6 +137,7 @@ func (l *Layout) note(n cluster.Node) {
 		return
 	}
 	s.nodes[n.Role]++
+	s.extra += l.extra[set]
 	if s.total++; len(l.sets[set]) == 1 {
 		s.firsts++
 	}
@@ -113,6 +149,7 @@ func (l *Layout) Leave(n cluster.Node) {
 		if m.name == n.Name && m.site != nil {
 			m.site.nodes[n.Role]--
 			m.site.total--
+			m.site.extra -= l.extra[SetOf(n)]
 		}
 		return m.name == n.Name
 	})
@@ -158,7 +195,7 @@ func (l *Layout) othersIn(zone string, n cluster.Node) (count float64) {
 }
 
 func (l *Layout) cost(s *site, n cluster.Node) []float64 {
-	load, inZone := float64(s.nodes[n.Role]+1)/s.Weights[n.Role], l.othersIn(s.Zone, n)
+	load, inZone := (s.load(n.Role)+l.sizeOf(n))/s.Weights[n.Role], l.othersIn(s.Zone, n)
 	// A group's first host does most of its work, so those must not all land on every third machine.
 	firsts := float64(s.firsts)
 	if len(l.sets[SetOf(n)]) > 0 {

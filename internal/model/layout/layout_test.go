@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 func TestNextPort(t *testing.T) {
@@ -51,5 +53,41 @@ func TestABalancePartsReplicasAndFillsANewMachine(t *testing.T) {
 	}
 	if again := New(machines, nodes, nil, PortsOf(nodes)).Even(nodes); len(again)+len(cluster.Crowds(nodes))+len(cluster.CrowdedZones(nodes)) > 0 {
 		t.Errorf("the layout is not even: %v", again)
+	}
+}
+
+func TestBusyGroupsHostsGetMachinesOfTheirOwn(t *testing.T) {
+	var machines []cluster.Machine
+	for i := range 12 {
+		zone := string("abc"[i%3])
+		machines = append(machines, cluster.Machine{Name: cluster.MachineName(i + 1), Address: fmt.Sprint(zone, i), Zone: zone, Weights: map[cluster.Role]float64{cluster.Host: 1}})
+	}
+	l, nodes := New(machines, nil, nil, Ports{Base: 7100}), cluster.Shape{Groups: 100, Replicas: 3}.Nodes()
+	nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return n.Role != cluster.Host })
+	for i, n := range nodes {
+		nodes[i] = l.Put(SetOf(n), n.Name, machines[i%12]) // so groups 0 and 4 share their machines
+	}
+	busy := []protocol.BusyGroup{{Group: 0, Rate: 50_000}, {Group: 4, Rate: 20_000}}
+	even := func() []Shift {
+		plan := New(machines, nodes, nil, PortsOf(nodes))
+		plan.Weigh(busy)
+		return plan.Even(nodes)
+	}
+	shifted := map[entry.Group]int{}
+	for _, shift := range even() {
+		nodes[slices.Index(nodes, shift.Node)] = l.Put(SetOf(shift.Node), "", shift.To)
+		shifted[shift.Group]++
+	}
+	counts := map[string]int{}
+	for _, n := range nodes {
+		counts[n.Machine()]++
+	}
+	for _, n := range nodes {
+		if isBusy := n.Group == 0 || n.Group == 4; isBusy && counts[n.Machine()] != 1 || !isBusy && counts[n.Machine()] != 49 {
+			t.Fatalf("%s is one of %d on its machine", n.Name, counts[n.Machine()])
+		}
+	}
+	if again := even(); len(again)+len(cluster.CrowdedZones(nodes)) > 0 || shifted[0]+shifted[4] != 3 {
+		t.Errorf("%d busy hosts were shifted, and %v are left", shifted[0]+shifted[4], again)
 	}
 }

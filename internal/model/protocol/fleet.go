@@ -36,10 +36,17 @@ type Fleet struct {
 	DeadAfterMs int64    // see DeadAfter
 	Repairs     []Repair // at most one for each set of nodes that stand in for one another
 	Transfers   []Transfer
+	Busy        []BusyGroup `msg:",omitempty"` // as the last balance by load found them. It is never changed in place
 
 	Restart uint64 // counts the rolling restarts that have ended
 
 	Regrouping *Regrouping // the operator's command that has not ended, if any. It is never changed in place
+}
+
+// A BusyGroup is one whose hosts need more of a machine than others do.
+type BusyGroup struct {
+	Group entry.Group
+	Rate  uint32 // entries a second
 }
 
 // A Regrouping is the plan of a command that changes groups: it adds some, makes the moves in order, and removes some.
@@ -198,7 +205,7 @@ const (
 	PauseHealing  FleetVerb = "pause"       // until ResumeHealing
 	ResumeHealing FleetVerb = "resume"      // takes nothing
 	SetDeadAfter  FleetVerb = "set delay"   // takes DeadAfterMs
-	TransferNodes FleetVerb = "transfer"    // takes Transfers, in place of those that have not begun
+	TransferNodes FleetVerb = "transfer"    // takes Transfers, in place of those that have not begun, and Busy
 
 	BeginRegrouping FleetVerb = "begin" // this and the next take Regrouping
 	EndRegrouping   FleetVerb = "end"
@@ -213,6 +220,7 @@ type FleetRequest struct {
 	Grant       Grant
 	Restart     uint64
 	DeadAfterMs int64
+	Busy        []BusyGroup `msg:",omitempty"`
 	Transfers   []Transfer
 	Regrouping  *Regrouping
 }

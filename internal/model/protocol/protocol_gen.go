@@ -1759,6 +1759,71 @@ func (z Bucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BusyGroup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Group"
+	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	// string "Rate"
+	o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendUint32(o, z.Rate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BusyGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BusyGroup) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint16Size + 5 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Call) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -5578,63 +5643,90 @@ func (z Fitness) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fleet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Version"
-	o = append(o, 0x89, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Machines"
-	o = append(o, 0xa8, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Machines)))
-	for za0001 := range z.Machines {
-		o, err = z.Machines[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Machines", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Busy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Machines"
+		o = append(o, 0xa8, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Machines)))
+		for za0001 := range z.Machines {
+			o, err = z.Machines[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Machines", za0001)
+				return
+			}
 		}
-	}
-	// string "Numbered"
-	o = append(o, 0xa8, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x65, 0x64)
-	o = msgp.AppendInt(o, z.Numbered)
-	// string "Paused"
-	o = append(o, 0xa6, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Paused)
-	// string "DeadAfterMs"
-	o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.DeadAfterMs)
-	// string "Repairs"
-	o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Repairs)))
-	for za0002 := range z.Repairs {
-		o, err = z.Repairs[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Repairs", za0002)
-			return
+		// string "Numbered"
+		o = append(o, 0xa8, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendInt(o, z.Numbered)
+		// string "Paused"
+		o = append(o, 0xa6, 0x50, 0x61, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Paused)
+		// string "DeadAfterMs"
+		o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.DeadAfterMs)
+		// string "Repairs"
+		o = append(o, 0xa7, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Repairs)))
+		for za0002 := range z.Repairs {
+			o, err = z.Repairs[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Repairs", za0002)
+				return
+			}
 		}
-	}
-	// string "Transfers"
-	o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
-	for za0003 := range z.Transfers {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Transfers[za0003].Node)
-		// string "To"
-		o = append(o, 0xa2, 0x54, 0x6f)
-		o = msgp.AppendString(o, z.Transfers[za0003].To)
-	}
-	// string "Restart"
-	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint64(o, z.Restart)
-	// string "Regrouping"
-	o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
-	if z.Regrouping == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Regrouping.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Regrouping")
-			return
+		// string "Transfers"
+		o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
+		for za0003 := range z.Transfers {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Transfers[za0003].Node)
+			// string "To"
+			o = append(o, 0xa2, 0x54, 0x6f)
+			o = msgp.AppendString(o, z.Transfers[za0003].To)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Busy"
+			o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Busy)))
+			for za0004 := range z.Busy {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o = msgp.AppendUint16(o, uint16(z.Busy[za0004].Group))
+				// string "Rate"
+				o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+				o = msgp.AppendUint32(o, z.Busy[za0004].Rate)
+			}
+		}
+		// string "Restart"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint64(o, z.Restart)
+		// string "Regrouping"
+		o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
+		if z.Regrouping == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Regrouping.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Regrouping")
+				return
+			}
 		}
 	}
 	return
@@ -5768,6 +5860,58 @@ func (z *Fleet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Busy":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Busy")
+				return
+			}
+			if cap(z.Busy) >= int(zb0006) {
+				z.Busy = (z.Busy)[:zb0006]
+			} else {
+				z.Busy = make([]BusyGroup, zb0006)
+			}
+			for za0004 := range z.Busy {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Busy", za0004)
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Busy", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Group":
+						{
+							var zb0008 uint16
+							zb0008, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Busy", za0004, "Group")
+								return
+							}
+							z.Busy[za0004].Group = entry.Group(zb0008)
+						}
+					case "Rate":
+						z.Busy[za0004].Rate, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Busy", za0004, "Rate")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Busy", za0004)
+							return
+						}
+					}
+				}
+			}
 		case "Restart":
 			z.Restart, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -5817,7 +5961,7 @@ func (z *Fleet) Msgsize() (s int) {
 	for za0003 := range z.Transfers {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Transfers[za0003].Node) + 3 + msgp.StringPrefixSize + len(z.Transfers[za0003].To)
 	}
-	s += 8 + msgp.Uint64Size + 11
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Busy) * (12 + msgp.Uint16Size + msgp.Uint32Size)) + 8 + msgp.Uint64Size + 11
 	if z.Regrouping == nil {
 		s += msgp.NilSize
 	} else {
@@ -5968,72 +6112,99 @@ func (z *FleetReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FleetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Verb"
-	o = append(o, 0x88, 0xa4, 0x56, 0x65, 0x72, 0x62)
-	o = msgp.AppendString(o, string(z.Verb))
-	// string "Machine"
-	o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
-	o, err = z.Machine.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Machine")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Busy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "Invitation"
-	o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	if z.Invitation == nil {
-		o = msgp.AppendNil(o)
-	} else {
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Verb"
+		o = append(o, 0xa4, 0x56, 0x65, 0x72, 0x62)
+		o = msgp.AppendString(o, string(z.Verb))
+		// string "Machine"
+		o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+		o, err = z.Machine.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Machine")
+			return
+		}
+		// string "Invitation"
+		o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		if z.Invitation == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			// map header, size 3
+			// string "Guest"
+			o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Invitation.Guest)
+			// string "Sealed"
+			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBytes(o, z.Invitation.Sealed)
+			// string "Claim"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+			o = msgp.AppendString(o, z.Invitation.Claim)
+		}
+		// string "Grant"
+		o = append(o, 0xa5, 0x47, 0x72, 0x61, 0x6e, 0x74)
 		// map header, size 3
-		// string "Guest"
-		o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
-		o = msgp.AppendString(o, z.Invitation.Guest)
+		// string "Node"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Grant.Node)
+		// string "Replaces"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+		o = msgp.AppendString(o, z.Grant.Replaces)
 		// string "Sealed"
 		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
-		o = msgp.AppendBytes(o, z.Invitation.Sealed)
-		// string "Claim"
-		o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
-		o = msgp.AppendString(o, z.Invitation.Claim)
-	}
-	// string "Grant"
-	o = append(o, 0xa5, 0x47, 0x72, 0x61, 0x6e, 0x74)
-	// map header, size 3
-	// string "Node"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-	o = msgp.AppendString(o, z.Grant.Node)
-	// string "Replaces"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
-	o = msgp.AppendString(o, z.Grant.Replaces)
-	// string "Sealed"
-	o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Grant.Sealed)
-	// string "Restart"
-	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint64(o, z.Restart)
-	// string "DeadAfterMs"
-	o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
-	o = msgp.AppendInt64(o, z.DeadAfterMs)
-	// string "Transfers"
-	o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
-	for za0001 := range z.Transfers {
-		// map header, size 2
-		// string "Node"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Transfers[za0001].Node)
-		// string "To"
-		o = append(o, 0xa2, 0x54, 0x6f)
-		o = msgp.AppendString(o, z.Transfers[za0001].To)
-	}
-	// string "Regrouping"
-	o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
-	if z.Regrouping == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Regrouping.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Regrouping")
-			return
+		o = msgp.AppendBytes(o, z.Grant.Sealed)
+		// string "Restart"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint64(o, z.Restart)
+		// string "DeadAfterMs"
+		o = append(o, 0xab, 0x44, 0x65, 0x61, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4d, 0x73)
+		o = msgp.AppendInt64(o, z.DeadAfterMs)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Busy"
+			o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Busy)))
+			for za0001 := range z.Busy {
+				// map header, size 2
+				// string "Group"
+				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o = msgp.AppendUint16(o, uint16(z.Busy[za0001].Group))
+				// string "Rate"
+				o = append(o, 0xa4, 0x52, 0x61, 0x74, 0x65)
+				o = msgp.AppendUint32(o, z.Busy[za0001].Rate)
+			}
+		}
+		// string "Transfers"
+		o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Transfers)))
+		for za0002 := range z.Transfers {
+			// map header, size 2
+			// string "Node"
+			o = append(o, 0x82, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Transfers[za0002].Node)
+			// string "To"
+			o = append(o, 0xa2, 0x54, 0x6f)
+			o = msgp.AppendString(o, z.Transfers[za0002].To)
+		}
+		// string "Regrouping"
+		o = append(o, 0xaa, 0x52, 0x65, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x69, 0x6e, 0x67)
+		if z.Regrouping == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Regrouping.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Regrouping")
+				return
+			}
 		}
 	}
 	return
@@ -6178,49 +6349,101 @@ func (z *FleetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeadAfterMs")
 				return
 			}
-		case "Transfers":
+		case "Busy":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Transfers")
+				err = msgp.WrapError(err, "Busy")
 				return
 			}
-			if cap(z.Transfers) >= int(zb0005) {
-				z.Transfers = (z.Transfers)[:zb0005]
+			if cap(z.Busy) >= int(zb0005) {
+				z.Busy = (z.Busy)[:zb0005]
 			} else {
-				z.Transfers = make([]Transfer, zb0005)
+				z.Busy = make([]BusyGroup, zb0005)
 			}
-			for za0001 := range z.Transfers {
+			for za0001 := range z.Busy {
 				var zb0006 uint32
 				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Transfers", za0001)
+					err = msgp.WrapError(err, "Busy", za0001)
 					return
 				}
 				for zb0006 > 0 {
 					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Transfers", za0001)
+						err = msgp.WrapError(err, "Busy", za0001)
 						return
 					}
 					switch msgp.UnsafeString(field) {
-					case "Node":
-						z.Transfers[za0001].Node, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Transfers", za0001, "Node")
-							return
+					case "Group":
+						{
+							var zb0007 uint16
+							zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Busy", za0001, "Group")
+								return
+							}
+							z.Busy[za0001].Group = entry.Group(zb0007)
 						}
-					case "To":
-						z.Transfers[za0001].To, bts, err = msgp.ReadStringBytes(bts)
+					case "Rate":
+						z.Busy[za0001].Rate, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Transfers", za0001, "To")
+							err = msgp.WrapError(err, "Busy", za0001, "Rate")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Transfers", za0001)
+							err = msgp.WrapError(err, "Busy", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Transfers":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfers")
+				return
+			}
+			if cap(z.Transfers) >= int(zb0008) {
+				z.Transfers = (z.Transfers)[:zb0008]
+			} else {
+				z.Transfers = make([]Transfer, zb0008)
+			}
+			for za0002 := range z.Transfers {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transfers", za0002)
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Transfers", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Transfers[za0002].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0002, "Node")
+							return
+						}
+					case "To":
+						z.Transfers[za0002].To, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0002, "To")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Transfers", za0002)
 							return
 						}
 					}
@@ -6263,9 +6486,9 @@ func (z *FleetRequest) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + msgp.StringPrefixSize + len(z.Invitation.Guest) + 7 + msgp.BytesPrefixSize + len(z.Invitation.Sealed) + 6 + msgp.StringPrefixSize + len(z.Invitation.Claim)
 	}
-	s += 6 + 1 + 5 + msgp.StringPrefixSize + len(z.Grant.Node) + 9 + msgp.StringPrefixSize + len(z.Grant.Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grant.Sealed) + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
-	for za0001 := range z.Transfers {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Transfers[za0001].Node) + 3 + msgp.StringPrefixSize + len(z.Transfers[za0001].To)
+	s += 6 + 1 + 5 + msgp.StringPrefixSize + len(z.Grant.Node) + 9 + msgp.StringPrefixSize + len(z.Grant.Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grant.Sealed) + 8 + msgp.Uint64Size + 12 + msgp.Int64Size + 5 + msgp.ArrayHeaderSize + (len(z.Busy) * (12 + msgp.Uint16Size + msgp.Uint32Size)) + 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Transfers {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Transfers[za0002].Node) + 3 + msgp.StringPrefixSize + len(z.Transfers[za0002].To)
 	}
 	s += 11
 	if z.Regrouping == nil {

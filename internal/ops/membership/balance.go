@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
@@ -60,7 +61,7 @@ var (
 // Balance evens out the hosts over the machines, and then the contracts over the groups.
 func (e *Editor) Balance(ctx context.Context, by Measure, dryRun bool) error {
 	command := "balance --by " + by.Name
-	if err := e.balanceHosts(ctx, command, dryRun); err != nil {
+	if err := e.balanceHosts(ctx, command, by, dryRun); err != nil {
 		return err
 	}
 	return e.regroup(ctx, command, dryRun, func(r *protocol.Regrouping, placed *placement.Map) error {
@@ -79,10 +80,13 @@ func (e *Editor) Balance(ctx context.Context, by Measure, dryRun bool) error {
 }
 
 // balanceHosts hands its plan to the healer. Run again, it plans what is left.
-func (e *Editor) balanceHosts(ctx context.Context, command string, dryRun bool) error {
+func (e *Editor) balanceHosts(ctx context.Context, command string, by Measure, dryRun bool) error {
 	now, err := e.Fleet(ctx)
 	if err == nil {
 		err = checkNoOtherPlan(now, command)
+	}
+	if err == nil && by.Name == Load.Name {
+		now.Roster.Fleet.Busy, err = e.findBusy(ctx)
 	}
 	if err != nil {
 		return err
@@ -98,12 +102,24 @@ func (e *Editor) balanceHosts(ctx context.Context, command string, dryRun bool) 
 	if dryRun {
 		return nil
 	}
-	if _, err := e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.TransferNodes, Transfers: transfers}); err != nil {
+	if _, err := e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.TransferNodes, Transfers: transfers, Busy: now.Roster.Fleet.Busy}); err != nil {
 		return err
 	}
 	return e.watchHealer(ctx, func(r *protocol.Roster) (bool, error) {
 		return len(r.Fleet.Transfers) == 0 && !slices.ContainsFunc(r.Fleet.Repairs, func(r protocol.Repair) bool { return r.Ordered }), nil
 	})
+}
+
+// findBusy measures the groups, and names those that are busy.
+func (e *Editor) findBusy(ctx context.Context) (busy []protocol.BusyGroup, _ error) {
+	weights, err := e.weigh(ctx, Load)
+	for _, w := range weights {
+		if w.Total >= layout.BusyRate {
+			fmt.Fprintf(e.out, "Group %d is busy, with %s.\n", w.Group, Load.describe(w.Total))
+			busy = append(busy, protocol.BusyGroup{Group: w.Group, Rate: uint32(w.Total)})
+		}
+	}
+	return busy, err
 }
 
 // weigh measures every group. It fails if one can't be measured, since that would seem to be the lightest.

@@ -93,6 +93,7 @@ func planOf(now *protocol.FleetReply) *layout.Layout {
 		taken = append(taken, g.Node)
 	}
 	plan := layout.New(r.Fleet.Usable(now.Silence.Silent), r.Nodes, taken, layout.PortsOf(r.Nodes))
+	plan.Weigh(r.Fleet.Busy)
 	for _, n := range r.Nodes {
 		if repairOf(r.Fleet, n.Name) != nil {
 			plan.Leave(n)

@@ -312,6 +312,7 @@ func (r *Round) beginRepairs() {
 	}
 	avoided := slices.AppendSeq(slices.Clone(r.silence.Silent), maps.Keys(r.shunned))
 	plan := layout.New(fleet.Usable(avoided), r.roster.Nodes, r.roster.Retired, layout.PortsOf(r.roster.Nodes))
+	plan.Weigh(fleet.Busy)
 	for _, repair := range fleet.Repairs {
 		plan.Leave(r.nodes[repair.Old])
 	}

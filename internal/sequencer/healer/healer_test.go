@@ -24,6 +24,18 @@ func TestADeadMachinesNodesAreMadeAnewInTheirZonesAndNotBeforeTheDelay(t *testin
 	w.demand(w.says("Only the operator replaces sequencer-0"), "the sequencer is not mentioned")
 }
 
+func TestADeadMachinesHostsAreNotMadeAnewBesideABusyOne(t *testing.T) {
+	w := newWorld(t, 1, 9, 30)
+	isHost := func(n cluster.Node) bool { return n.Role == cluster.Host }
+	before := w.nodes(func(n cluster.Node) bool { return isHost(n) && n.Machine() == "a2" })
+	w.order(protocol.FleetRequest{Verb: protocol.TransferNodes, Busy: []protocol.BusyGroup{{Group: before[0].Group, Rate: 50_000}}})
+	w.off["a1"] = true
+	w.run(deadAfter)
+	w.demandWhole()
+	after := w.nodes(func(n cluster.Node) bool { return isHost(n) && n.Machine() == "a2" })
+	w.demand(len(after) == len(before), "a2 had %d hosts, and has %d", len(before), len(after))
+}
+
 func TestTheHealerDoesNothingWhenTheFaultMayNotBeTheMachines(t *testing.T) {
 	for note, fault := range map[string]func(*world){
 		"all of zone b is silent":    func(w *world) { w.off["b1"], w.off["b2"], w.off["b3"] = true, true, true },

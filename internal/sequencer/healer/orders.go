@@ -32,7 +32,7 @@ func Obey(roster *protocol.Roster, request *protocol.FleetRequest) (_ *protocol.
 				err = fmt.Errorf("%s can't be moved to %s", t.Node, t.To)
 			}
 		}
-		fleet.Transfers, deed = request.Transfers, fmt.Sprint("transfer nodes ", request.Transfers)
+		fleet.Transfers, fleet.Busy, deed = request.Transfers, request.Busy, fmt.Sprint("transfer nodes ", request.Transfers)
 	case protocol.EndRestart:
 		fleet.Restart, deed = max(fleet.Restart, request.Restart), "end the rolling restart"
 	case protocol.InviteMachine:
