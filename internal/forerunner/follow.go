@@ -87,6 +87,9 @@ func (f *forerunner) nextPage(ctx context.Context, stream *logstream.Reader, aft
 	if page := stream.Next(prompt, firstHealthy(sources), after); page != nil {
 		return page, nil
 	}
+	if prompt.Err() != nil { // the best has had most of its time
+		patience /= 3
+	}
 	page, err := peers.Ask(ctx, sources, protocol.Tail, &protocol.TailRequest{After: after}, patience)
 	if best := firstHealthy(sources); err == nil && best != nil && logstream.IsCaughtUp(after, page) {
 		stream.Open(best, after+uint64(len(page.Batches)))

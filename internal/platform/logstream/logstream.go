@@ -71,7 +71,7 @@ func (r *Reader) Next(ctx context.Context, source *peers.Member, after uint64) (
 	return reply
 }
 
-// Close leaves the stream. The relay still answers the requests that are open.
+// Close leaves the stream. The relay goes on answering its open requests until the caller opens another.
 func (r *Reader) Close() { *r = Reader{} }
 
 // A turn is a request, at the relay.
@@ -95,13 +95,14 @@ func Serve(server *rpc.Server, tail func(context.Context, *protocol.TailRequest)
 		}
 		open.Add(1)
 		t := &turn{StreamRequest: *request, connection: ctx, answered: make(chan struct{})}
-		found, _ := newest.Swap(rpc.CallerName(ctx), t)
+		caller := rpc.CallerName(ctx)
+		found, _ := newest.Swap(caller, t)
 		previous, _ := found.(*turn)
 		workers.Go(func() {
 			defer open.Add(-1)
 			defer close(t.answered) // only after its reply, so that replies keep their order
 			after := t.await(previous)
-			if after == 0 {
+			if last, _ := newest.Load(caller); after == 0 || last.(*turn).ID != t.ID {
 				reply(nil, errEnded)
 				return
 			}

@@ -105,7 +105,7 @@ func TestAStreamEndsAtAnythingUnusualAndLeavesNothingOut(t *testing.T) {
 				time.Sleep(2 * trip)
 				r.end.Add(1)
 			}
-		}, 9},
+		}, 2},
 	} {
 		r, source, stream := start(t)
 		c.happen(r, source)
