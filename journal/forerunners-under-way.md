@@ -15,31 +15,10 @@ Three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores
 
 | Aim | Where it stands |
 |---|---|
-| The second run adds under 3 ms at p50 | 2.0 and 3.4 ms, in two rounds |
-| A forerunner follows 160,000 tx/s on eight cores | 101,000 to 148,000 |
 | Under a quarter of `peak` goes through lanes | 25 to 29% at 1,500 tx/s, and 54% on full cores |
 | With three lanes, none takes over 30 µs | 52 to 60, before steady calls skipped them |
 | A slow group causes no stop-and-go | Met on the scripted network, and not on real processes |
 | The awkward traffic; replicas that share the runs; results out of Pebble; bursts of nonces | Not begun |
-
-## The forerunner
-
-### Messages (internal/model/protocol/forerunner.go, internal/model/entry/run.go)
-- `protocol.Runs(RunsRequest{Wanted: []{Position, Detail}})`, at most `MostRuns`, of any member of `network.Forerunners()` (own zone first; may be empty; never a gateway's or lane's process; may be a node of another role that carries one, so use `Member.Name` and its machine). Ask as soon as the entry is placed: the forerunner holds the call until it has read and run it.
-- It answers once nothing is pending, or 2 ms after the first is ready, or after 50 ms (so silence beyond that means frozen or dead). Ask again for `RunPending`. `RunsReply.Read` says how far it has read the log. `RunTooOld`, `RunBeforeStart` and `RunSkipped` are final for that forerunner: use another, or the fallback.
-- `Detail`: `SumOnly`; `WithInputs` (adds `Inputs.Unpack(e)` -> `*entry.Work`: every stamped writer's output, Doomed, and new code); `WithOutcome` (adds `Outcome.Unpack(work)` -> the whole `*entry.Outcome`, equal to the executor's, so `.Settlement` works). `e` needs only Position and stamped Claims.
-- Way 1 (gateway runs): `WithInputs` of A (or own inputs), `SumOnly` of B. Way 2: `WithOutcome` of A, `SumOnly` of B; work the sum out again from what was unpacked. Heavy entries: way 2, so no gateway runs them.
-- A forerunner's inputs are witnesses, settlements' outputs, or its own earlier outputs; it takes nothing else from anybody, and never calls `evm.Remember`.
-- `Sum` is `entry.Summer`'s. An entry that is settled before the forerunner's turn is `RunSkipped`, so ask only about unsettled ones.
-
-### What exists (journal/forerunners.md has the reasons and the figures)
-- Core: internal/forerunner/ahead (`Take`, `Ask`, `Flush`, `Worker`, `Cursor`). One remedy for a gap, a backlog of 0.5 s (reading) or 1 s (running) and a differing settlement: drop all and start at the next batch. It keeps 5 s or 512 MiB (128 if carried). Heavy entries (over 1.5M gas) have a quarter of the cores.
-- Driver and role: internal/forerunner. `cluster.Forerunners` lists the nodes, topped up to two with relays, then sequencers, then history, which **carry** one (`forerunner.Carry`, from roles.Run). So an upgraded network has two carried ones at once; a network has fewer only with under two such nodes. To test "none", stop them, or use lab/sim (0 to 3 by seed).
-- `weft dev --forerunners`, `weft init` (one a zone, at least 3, only on machines that take the role), `weft node add`, healing, status, console, metrics, docs.
-- lab/sim/forerunner.go (six faults, `checkForerunners`, three planted bugs); lab/promises scenario `forerunners`, and three forerunners in `heal`; lab/forestage with scripts/record-log.sh.
-- Existing tests changed, all by addition: lab/sim (forerunners in every world, so every seed runs differently; new marks), the scenario `heal` and its machines' roles, console's TestFourHundredGroupsFitOnAScreen, lab/lint's list of cores.
-- Speed: **160,000 tx/s is not shown.** Eight cores gave 101,000 to 148,000 before the last two changes (the graph's lock spins; writers are looked up outside it), which cut a swap's wait for that lock from about 40 µs to 1-5 on busy cores, and which no quiet machine has measured. Measure them first with lab/forestage. Then delete rehearsals (ahead/rehearsal.go, evm/checks.go), recycled jobs and the parallel decoder, each if it still gains nothing.
-- Left: no alert or dashboard panel for forerunners; no run on separate machines; "freezing one of three leaves p99 within 100 ms" is not measured at speed; a carried forerunner on a leading sequencer is not measured.
 
 ## Two runs, at finishers
 

@@ -62,12 +62,43 @@ On four busy cores a swap's run took 22 µs, and **its worker then waited 38 to 
 Spinning took the wait to 2 to 10 µs. Looking writers up outside the lock took it to 1 to 5.
 Those four cores were shared with other work, and the rate there did not rise: 64,000 tx/s before, and 45,000 to 64,000 after.
 
-## Where it stands
+## After the lock
 
-**The goal of 160,000 tx/s on eight cores is not shown.** The best run was 148,000. Paced at 160,000 in series 3, it fell 16,000 entries behind within a second, and so met their settlements. The two changes to the lock came later, and no quiet machine has measured them.
-At 45 µs an entry, eight cores end at 178,000 even without a chain. About 58% of that is the EVM, of which signatures are 12 points; decoding is 7%, packing 6%, sockets 6% and the loop 5%.
+The same stage on a quiet machine, with 400,000 entries of a new log, and eight cores. The rows were run in turn, twice.
 
-Next, measure the lock's changes. Then try again without rehearsals, without using entries again, and with one core decoding, and delete each that still gains nothing.
+| Build | tx/s | CPU, µs | Allocated, KB |
+|---|---|---|---|
+| **With all changes** | **180,837; 176,431** | 39.7; 39.5 | 6.7 |
+| Without rehearsals | 141,794; 161,953 | 45.3; 40.9 | 6.9 |
+| With one core decoding | 142,649; 155,827 | 44.1; 36.4 | 6.2 |
+| With fresh memory for each entry | 175,911; 175,607 | 40.8; 40.8 | 9.5 |
+
+Three more runs with all changes gave 167,795 (under the profiler), 178,740 and 194,990. **So one forerunner follows 160,000 tx/s.**
+**Two of the three wrong guesses were right after all:** the lock had hidden them. Rehearsals and the parallel decoder each give about a sixth. Using entries again gives 3% of the CPU, which is within the machine's drift, and 30% of the allocation. All three stay.
+
+This time we timed the chain. A throw-away patch noted when each run began and ended, and walked back from the last entry through the writer that had ended last.
+
+| On that path, in 250,000 entries | Links | Each run, µs | Between two runs, µs | Waits of over 20 µs, in all |
+|---|---|---|---|---|
+| The pool's swaps | 49,051 | 24.7 | 1.1 | 12 ms of 1,289 |
+| Bundles | 29 | 331 | 1.7 | none |
+| Without rehearsals: swaps | 26,539 | 30.0 | 1.2 | 19 ms of 1,546 |
+| and bundles | 2,760 | 244 | 1.5 | 2 ms |
+
+A link now takes 26 µs in place of 40, and 96% of it is the run. We had measured 16.6 µs for that on one core of an idle machine. With sixteen cores it took 29, so the rest is probably shared cores and caches, and no work of ours.
+The chain and the eight cores now end together, near 180,000. To replay a recording of each swap would shorten the link, but takes a second run, for which there are no cores.
+
+**The CPU has no large part left.** Compiled code is 53%, of which signatures are 12 points and Keccak 9. What surrounds a run is 10%, packing 8, decoding 8, sockets 6, the loop 3 and the collector 2. On slower machines, at 45,000 tx/s, an entry took 60 to 65 µs in the same shares.
+So where one machine is full, two forerunners cost about 80 µs of some 900, and that is the price of the second run. We did not build one that runs only what it is asked for: nearly all are asked of two, and a run would then begin a trip later.
+
+One part was worth mending, and helps every role. A run found its claims by a loop over their tags, or with over 48 by a new map. It now searches the tags with vector instructions, up to 256. Three alternating runs on shared cores, in µs to look up all claims:
+
+| Claims | 6 | 20 | 48 | 80 | 250 |
+|---|---|---|---|---|---|
+| Before | 0.18 to 0.20 | 0.67 to 0.73 | 2.5 to 2.8 | 14 to 18 | 49 to 59 |
+| After | 0.15 to 0.24 | 0.51 to 0.59 | 1.3 to 1.4 | 2.3 to 3.1 | 7 to 15 |
+
+How soon a forerunner has an entry is in [a page of its own](the-second-runs-wait.md). A forerunner that a leading sequencer carries has not been measured at speed.
 
 **Other workloads.** We recorded 10,000 entries each of `hot-pool`, `market`, `entry-point`, `order-books`, `nft-drops`, `dynamic`, `busy-sender`, `factory` and `wallets`, and played the last 9,000. Every run equalled its settlement.
 While those networks ran, on four busy cores, their own forerunners skipped no entry, and found 0.03 to 5% settled before their turn.

@@ -3,6 +3,7 @@
 package execute
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -212,7 +213,8 @@ func (s *state) reset(t *entry.Work, library Library) {
 	}
 }
 
-const maxSearchedClaims = 48
+// A search is several times quicker than a map. But a contract can give all its keys one tag, so beyond maxSearchedClaims there is a map.
+const maxSearchedClaims = 256
 
 func tagOf(k *entry.Key) byte { return k.Slot[31] + k.Address[19] + byte(k.Kind)<<5 }
 
@@ -221,13 +223,15 @@ func (s *state) find(k *entry.Key) (int, bool) {
 		i, ok := s.index[*k]
 		return i, ok
 	}
-	tag := tagOf(k)
-	for i := range s.tags {
-		if s.tags[i] == tag && s.entry.Claims[i].Key.Is(k) {
+	for i, tag := 0, tagOf(k); ; i++ {
+		skipped := bytes.IndexByte(s.tags[i:], tag)
+		if skipped < 0 {
+			return 0, false
+		}
+		if i += skipped; s.entry.Claims[i].Key.Is(k) {
 			return i, true
 		}
 	}
-	return 0, false
 }
 
 func (s *state) Get(k entry.Key) (common.Hash, bool) {
