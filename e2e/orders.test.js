@@ -48,6 +48,7 @@ describe('orders', () => {
     const receipt = await first.waitForTransactionReceipt({ hash: expired, pollingInterval: 100, checkReplacement: false })
     assert.deepEqual([receipt.status, receipt.expired, receipt.gasUsed], ['reverted', true, 21_000n])
     assert.equal(await first.getTransactionCount({ address: receipt.from }), 1)
+    assert.equal((await first.request({ method: 'weft_status', params: [expired] })).status, 'expired')
     assert.equal((await rpc(urls[1], 'debug_traceTransaction', expired, { tracer: 'callTracer' })).error, 'deadline passed')
   })
 
@@ -62,6 +63,15 @@ describe('orders', () => {
     assert.equal((await failure(maker.sendTransaction(order(1, 105)))).code, 'REPLACEMENT_UNDERPRICED')
     await maker.sendTransaction(order(0, 100))
     assert.equal((await waiting).status, '0x1')
+  })
+
+  it('show among the hot keys of their sender', { timeout }, async () => {
+    for (let keys = []; keys[0]?.kind !== 'nonce'; ) {
+      const maker = await accountIn(0)
+      await sendSync(first, await sign(maker, maker.address, 0))
+      await sleep(300)
+      ;({ keys } = await second.request({ method: 'weft_hotKeys', params: [maker.address] }))
+    }
   })
 
   describe('for a group that is paused', () => {
@@ -82,6 +92,7 @@ describe('orders', () => {
       ;[replaced, replacement] = [await sign(maker, venue, 0, 10n), await sign(maker, venue, 0, 11n)]
       const refusal = failure(sendSync(first, replaced))
       await untilHeld(urls[0], replaced)
+      while ((await second.request({ method: 'weft_status', params: [keccak256(replaced)] })).waits[0].group !== pausedGroup) await sleep(50)
       winner = sendSync(second, replacement)
       assert.match((await refusal).details, new RegExp(`^replaced: transaction ${keccak256(replacement)} .*\\(not final\\)$`))
     })

@@ -1,11 +1,15 @@
 package relay
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sort"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -17,6 +21,10 @@ const (
 	sampleEntries = 1000
 	sampleClaims  = 64
 	listLength    = 8
+
+	// For one account, about so many bytes of entries are searched, and so many of those that name it are decoded.
+	searchedBytes, decodedBytes = 32 << 20, 1 << 20
+	mostKeyUses                 = 32
 )
 
 func (r *Relay) activity(_ context.Context, request *protocol.ActivityRequest) (*protocol.ActivityReply, error) {
@@ -79,6 +87,82 @@ func (h heats) top() []protocol.Heat {
 		return cmp.Or(cmp.Compare(b.Rate, a.Rate), a.Key.Address.Cmp(b.Key.Address), a.Key.Slot.Cmp(b.Key.Slot))
 	})
 	return all[:min(len(all), listLength)]
+}
+
+func (r *Relay) contention(_ context.Context, request *protocol.ContentionRequest) (*protocol.ContentionReply, error) {
+	began := time.Now()
+	batches, blocks := r.recent.lastSecond()
+	var entries []entry.PackedEntry
+	voids := map[entry.Position]bool{}
+	for _, b := range batches {
+		entries = append(entries, b.Entries...)
+		for _, s := range b.Settled {
+			if s.Verdict() == entry.Void {
+				voids[s.Position()] = true
+			}
+		}
+	}
+	reply := contentionOf(request.Address, entries, voids, float64(entry.BlocksPerSecond)/float64(max(blocks, 1)))
+	reply.WorkMicros = uint32(time.Since(began).Microseconds())
+	return reply, nil
+}
+
+// contentionOf counts each entry as so much of a rate. An entry's claims have their addresses as they are, so a search of its bytes misses none.
+func contentionOf(address common.Address, entries []entry.PackedEntry, voids map[entry.Position]bool, each float64) *protocol.ContentionReply {
+	entries, searchedOneIn := thinOut(entries, searchedBytes)
+	entries = slices.DeleteFunc(entries, func(e entry.PackedEntry) bool { return !bytes.Contains(e, address[:]) })
+	entries, decodedOneIn := thinOut(entries, decodedBytes)
+	each *= searchedOneIn * decodedOneIn
+
+	reply, uses := &protocol.ContentionReply{IsSample: searchedOneIn*decodedOneIn > 1}, map[entry.Key]protocol.KeyUse{}
+	var e entry.Entry
+	for _, packed := range entries {
+		if packed.UnpackInto(&e, &entry.BlockInfo{}) != nil || !slices.ContainsFunc(e.Claims, func(c entry.Claim) bool { return c.Address == address }) {
+			continue
+		}
+		if reply.Rate += each; voids[e.Position] {
+			reply.VoidRate += each
+		}
+		for i := range e.Claims {
+			if c := &e.Claims[i]; c.Address == address && c.Kind != entry.Logs {
+				uses[c.Key] = withClaim(uses[c.Key], c, each)
+			}
+		}
+	}
+	maps.DeleteFunc(uses, func(_ entry.Key, use protocol.KeyUse) bool { return use.Writes+use.Waits == 0 })
+	keys := slices.SortedFunc(maps.Values(uses), func(a, b protocol.KeyUse) int {
+		return cmp.Or(cmp.Compare(b.Waits, a.Waits), cmp.Compare(b.Writes, a.Writes), cmp.Compare(a.Key.Kind, b.Key.Kind), a.Key.Slot.Cmp(b.Key.Slot))
+	})
+	reply.Keys = keys[:min(len(keys), mostKeyUses)]
+	return reply
+}
+
+func withClaim(use protocol.KeyUse, c *entry.Claim, each float64) protocol.KeyUse {
+	if use.Key = c.Key; c.Write {
+		use.Writes += each
+	} else {
+		use.Reads += each
+	}
+	if c.Writer != 0 {
+		use.Waits += each
+	}
+	return use
+}
+
+// thinOut keeps about so many bytes of entries, in their list's memory, and says how many each then stands for.
+// It goes by a hash of their places, since every nth could fall in step with the traffic.
+func thinOut(entries []entry.PackedEntry, mostBytes int) (kept []entry.PackedEntry, oneIn float64) {
+	size := 0
+	for _, e := range entries {
+		size += len(e)
+	}
+	stride, kept := uint64(size/mostBytes+1), entries[:0]
+	for i, e := range entries {
+		if entry.Mix(0, uint64(i))>>32%stride == 0 {
+			kept = append(kept, e)
+		}
+	}
+	return kept, float64(max(len(entries), 1)) / float64(max(len(kept), 1))
 }
 
 // lastSecond returns the batches of the last sealed blocks that are whole in memory, and how many blocks those are.

@@ -44,6 +44,7 @@ func (r *Relay) serve() {
 		return &protocol.RestartsReply{Restarts: r.recent.restarts()}, nil
 	})
 	protocol.Activity.Handle(s, r.activity)
+	protocol.Contention.Handle(s, r.contention)
 	r.env.OnHealth(func(health *protocol.HealthReply) {
 		head := r.recent.end()
 		health.Position, health.Block, health.Full = head.Position, head.Block, r.Full()

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
@@ -160,6 +162,18 @@ func askHistoryInTurn[Request, Reply any](ctx context.Context, c *Chain, method 
 			return nil, oldLookupCost, err
 		}
 		return reply, oldLookupCost + costOf(reply), nil
+	})
+}
+
+// Contention asks a relay about an account's last second, at the client's turn.
+func (c *Chain) Contention(ctx context.Context, address common.Address) (*protocol.ContentionReply, error) {
+	const leastCost = time.Millisecond
+	return inTurn(ctx, c.work, protocol.Contention, func(ctx context.Context) (*protocol.ContentionReply, time.Duration, error) {
+		reply, err := peers.Ask(ctx, c.network.Relays(), protocol.Contention, &protocol.ContentionRequest{Address: address}, peers.Patience)
+		if err != nil {
+			return nil, leastCost, err
+		}
+		return reply, leastCost + time.Duration(reply.WorkMicros)*time.Microsecond, nil
 	})
 }
 

@@ -23,10 +23,6 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// timelineCost is charged for each gateway that is asked for a timeline. It looks that up in the loop that
-// all its transactions pass through, so the price is far above what that takes.
-const timelineCost = 4 * time.Millisecond
-
 type console struct {
 	network *peers.Network
 	work    *share.Work
@@ -106,7 +102,7 @@ type step struct {
 // timeline answers with the account of each gateway that remembers a transaction.
 func (c console) timeline(w http.ResponseWriter, r *http.Request) {
 	gateways := c.network.WithRole(cluster.Gateway)
-	if c.work.Pay(r.Context(), identity.Of(r.Context()), time.Duration(len(gateways))*timelineCost) != nil {
+	if c.work.Pay(r.Context(), identity.Of(r.Context()), time.Duration(len(gateways))*protocol.TimelineCost) != nil {
 		return // the reader has left
 	}
 	replies := health.AskAll(gateways, protocol.Timeline, &protocol.FindRequest{Hash: common.HexToHash(r.PathValue("hash"))})

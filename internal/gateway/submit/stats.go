@@ -2,6 +2,7 @@ package submit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -102,21 +103,20 @@ func (s *stats) ended(t *txpool.Timeline) {
 	}
 }
 
-func (s *stats) timeline(hash common.Hash) (t txpool.Timeline, found bool) {
-	s.pipeline.askAll(func(shard *shard) {
-		if !found {
-			t, found = shard.timelines.find(hash)
-		}
-	})
-	return t, found
-}
-
 func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) (*protocol.TimelineReply, error) {
 	reply := new(protocol.TimelineReply)
-	t, ok := s.timeline(request.Hash)
-	if !ok {
+	var t txpool.Timeline
+	var hasEnded bool
+	s.pipeline.askAll(func(shard *shard) {
+		if !hasEnded {
+			t, hasEnded = shard.timelines.find(request.Hash)
+			reply.Wait = cmp.Or(reply.Wait, shard.pool.WaitOf(request.Hash))
+		}
+	})
+	if !hasEnded {
 		return reply, nil
 	}
+	reply.Wait = nil // that of a resend
 	var last time.Duration
 	step := func(name string, end time.Duration) {
 		if end > last {
@@ -124,6 +124,7 @@ func (s *stats) describeSteps(_ context.Context, request *protocol.FindRequest) 
 			last = end
 		}
 	}
+	step("wait for a nonce", t.InTurn)
 	step("wait for a group", t.Unparked)
 	if t.Attempts > 1 {
 		step("void attempts, then predict", t.Predicted)

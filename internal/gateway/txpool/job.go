@@ -146,6 +146,7 @@ type nature struct {
 type Timeline struct {
 	Arrived  time.Duration // on the pool's clock
 	Unparked time.Duration // from then until it last stopped waiting for a group that was suspected to be down
+	InTurn   time.Duration // likewise, for an earlier nonce
 	// These are counted from its arrival, and are of its last attempt.
 	Prepared, Predicted, Submitted, Placed, Ended time.Duration
 	Attempts                                      int
@@ -186,6 +187,8 @@ func (p *Pool) setState(j *job, next state) {
 	}
 	if j.state == awaitingGroup {
 		j.timeline.Unparked = p.age(j)
+	} else if j.state == awaitingNonce {
+		j.timeline.InTurn = p.age(j)
 	}
 	p.count(j, -1)
 	j.state = next

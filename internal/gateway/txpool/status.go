@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/protocol"
@@ -108,6 +110,66 @@ func (p *Pool) Status() Status {
 		}
 	}
 	return s
+}
+
+// WaitOf says what a transaction waits for, or returns nil if it is not here.
+func (p *Pool) WaitOf(hash common.Hash) *protocol.Wait {
+	j := p.find(hash)
+	if j == nil {
+		if w := p.waitersOf(hash); w != nil {
+			return &protocol.Wait{For: "gateway", Reason: "its client has more transactions here than the cores can take", Deadline: w.runBy, AgeMicros: (p.clock.Now() - w.wish.checkedAt).Microseconds()}
+		}
+		return nil
+	}
+	w := &protocol.Wait{IsSaved: j.exposure == saved, Deadline: j.runBy, AgeMicros: p.age(j).Microseconds()}
+	words := waitWords[j.state]
+	switch isBeingPrepared := j.state >= queued && j.state <= fetching; {
+	case j.state == awaitingGroup, isBeingPrepared && j.hasWaitedForGroup() && p.fetcher.IsSuspected(j.nature.group): // it is tried again now and then
+		words, w.Group = waitWords[awaitingGroup], new(j.nature.group)
+	case j.state == awaitingHosts:
+		w.Group = new(j.nature.lagging)
+	case j.state == awaitingNonce && j.sender.known:
+		w.Nonce = new(j.sender.next)
+	case j.state == resting:
+		words = restWords[j.nature.restsFor]
+	case j.state == queued && p.finisher.IsCongested():
+		words = waitWords[submitted]
+	}
+	w.For, w.Reason = words.what, words.why
+	return w
+}
+
+// words are the For and the Reason of a protocol.Wait.
+type words struct{ what, why string }
+
+var waitWords = [ended]words{
+	awaitingNonce:  {"nonce", "an earlier nonce of its sender has not come, or is held up"},
+	awaitingGroup:  {"group", "a group that it needs is not answering in time"},
+	awaitingHosts:  {"group", "a group that it needs is overloaded"},
+	awaitingCredit: {"lane", "a contract that it uses is busy, and it waits its turn"},
+	queued:         {"gateway", "it waits for a core"},
+	running:        {"gateway", "it is being checked and predicted"},
+	fetching:       {"group", "the values that it reads are being fetched"},
+	awaitingWrite:  {"outcome", "an earlier transaction is writing a key that it uses"},
+	awaitingBlock:  {"log", "it reads its block's number or time, and waits for that block"},
+	checking:       {"log", "the log is being asked about its nonce"},
+	atLane:         {"lane", "a lane has it, since it uses a hot key or closely follows its sender's earlier nonce"},
+	submitted:      {"log", "the sequencers have yet to answer"},
+	ordered:        {"outcome", "it has a position, and waits for its inputs or for two runs that agree"},
+}
+
+var restWords = map[cause]words{
+	forStake:     {"quota", "its payer's quota has no room for it yet"},
+	forOwners:    {"quota", "whose state it clears has yet to be found out"},
+	forSender:    {"nonce", "its sender's earlier transactions have yet to end"},
+	forRival:     {"nonce", "another transaction or copy with its sender and nonce goes first"},
+	forAuthority: {"nonce", "an unfinished transaction may use a nonce that it needs"},
+	forLaneGroup: {"group", "a group that it needs is not answering the lane in time"},
+	forBusyLane:  {"lane", "the lane could not take it"},
+	forLine:      {"log", "the line to the sequencers is full"},
+	forBlock:     {"log", "the open block has no room for it"},
+	forDryRun:    {"gateway", "what it would do has yet to be found out"},
+	forCopies:    {"gateway", "this gateway has just been paused, and is asking the others about copies"},
 }
 
 // An Unfinished is a transaction that a pool holds.

@@ -2842,6 +2842,170 @@ func (z ConfirmedRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ContentionReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Rate"
+	o = append(o, 0x85, 0xa4, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendFloat64(o, z.Rate)
+	// string "VoidRate"
+	o = append(o, 0xa8, 0x56, 0x6f, 0x69, 0x64, 0x52, 0x61, 0x74, 0x65)
+	o = msgp.AppendFloat64(o, z.VoidRate)
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	// string "IsSample"
+	o = append(o, 0xa8, 0x49, 0x73, 0x53, 0x61, 0x6d, 0x70, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.IsSample)
+	// string "WorkMicros"
+	o = append(o, 0xaa, 0x57, 0x6f, 0x72, 0x6b, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendUint32(o, z.WorkMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Rate":
+			z.Rate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rate")
+				return
+			}
+		case "VoidRate":
+			z.VoidRate, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VoidRate")
+				return
+			}
+		case "Keys":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0002) {
+				z.Keys = (z.Keys)[:zb0002]
+			} else {
+				z.Keys = make([]KeyUse, zb0002)
+			}
+			for za0001 := range z.Keys {
+				bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001)
+					return
+				}
+			}
+		case "IsSample":
+			z.IsSample, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSample")
+				return
+			}
+		case "WorkMicros":
+			z.WorkMicros, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkMicros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContentionReply) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Float64Size + 9 + msgp.Float64Size + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
+	s += 9 + msgp.BoolSize + 11 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ContentionRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Address"
+	o = append(o, 0x81, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
+	o = msgp.AppendBytes(o, (z.Address)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Address":
+			bts, err = msgp.ReadExactBytes(bts, (z.Address)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Address")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContentionRequest) Msgsize() (s int) {
+	s = 1 + 8 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ContractSize) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -9068,6 +9232,89 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z JoinRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.StringPrefixSize + len(z.Claim) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyUse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Key"
+	o = append(o, 0x84, 0xa3, 0x4b, 0x65, 0x79)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	// string "Reads"
+	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x73)
+	o = msgp.AppendFloat64(o, z.Reads)
+	// string "Writes"
+	o = append(o, 0xa6, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
+	o = msgp.AppendFloat64(o, z.Writes)
+	// string "Waits"
+	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+	o = msgp.AppendFloat64(o, z.Waits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyUse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = z.Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Reads":
+			z.Reads, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads")
+				return
+			}
+		case "Writes":
+			z.Writes, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writes")
+				return
+			}
+		case "Waits":
+			z.Waits, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waits")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyUse) Msgsize() (s int) {
+	s = 1 + 4 + z.Key.Msgsize() + 6 + msgp.Float64Size + 7 + msgp.Float64Size + 6 + msgp.Float64Size
 	return
 }
 
@@ -24074,9 +24321,9 @@ func (z TimeLinksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimelineReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Steps"
-	o = append(o, 0x81, 0xa5, 0x53, 0x74, 0x65, 0x70, 0x73)
+	o = append(o, 0x82, 0xa5, 0x53, 0x74, 0x65, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
 	for za0001 := range z.Steps {
 		// map header, size 2
@@ -24086,6 +24333,17 @@ func (z *TimelineReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Micros"
 		o = append(o, 0xa6, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
 		o = msgp.AppendInt64(o, z.Steps[za0001].Micros)
+	}
+	// string "Wait"
+	o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
+	if z.Wait == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Wait.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wait")
+			return
+		}
 	}
 	return
 }
@@ -24156,6 +24414,23 @@ func (z *TimelineReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Wait":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Wait = nil
+			} else {
+				if z.Wait == nil {
+					z.Wait = new(Wait)
+				}
+				bts, err = z.Wait.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Wait")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -24173,6 +24448,12 @@ func (z *TimelineReply) Msgsize() (s int) {
 	s = 1 + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Steps {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + 7 + msgp.Int64Size
+	}
+	s += 5
+	if z.Wait == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Wait.Msgsize()
 	}
 	return
 }
@@ -24946,6 +25227,162 @@ func (z *VowsRequest) Msgsize() (s int) {
 	for za0002 := range z.Drop {
 		s += z.Drop[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Wait) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "For"
+	o = append(o, 0x87, 0xa3, 0x46, 0x6f, 0x72)
+	o = msgp.AppendString(o, z.For)
+	// string "Reason"
+	o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Reason)
+	// string "Group"
+	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	if z.Group == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint16(o, uint16(*z.Group))
+	}
+	// string "Nonce"
+	o = append(o, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+	if z.Nonce == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.Nonce)
+	}
+	// string "IsSaved"
+	o = append(o, 0xa7, 0x49, 0x73, 0x53, 0x61, 0x76, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsSaved)
+	// string "Deadline"
+	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
+	// string "AgeMicros"
+	o = append(o, 0xa9, 0x41, 0x67, 0x65, 0x4d, 0x69, 0x63, 0x72, 0x6f, 0x73)
+	o = msgp.AppendInt64(o, z.AgeMicros)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Wait) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "For":
+			z.For, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "For")
+				return
+			}
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+		case "Group":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Group = nil
+			} else {
+				if z.Group == nil {
+					z.Group = new(entry.Group)
+				}
+				{
+					var zb0002 uint16
+					zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Group")
+						return
+					}
+					*z.Group = entry.Group(zb0002)
+				}
+			}
+		case "Nonce":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Nonce = nil
+			} else {
+				if z.Nonce == nil {
+					z.Nonce = new(uint64)
+				}
+				*z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonce")
+					return
+				}
+			}
+		case "IsSaved":
+			z.IsSaved, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSaved")
+				return
+			}
+		case "Deadline":
+			bts, err = z.Deadline.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+		case "AgeMicros":
+			z.AgeMicros, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AgeMicros")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Wait) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.For) + 7 + msgp.StringPrefixSize + len(z.Reason) + 6
+	if z.Group == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint16Size
+	}
+	s += 6
+	if z.Nonce == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
+	s += 8 + msgp.BoolSize + 9 + z.Deadline.Msgsize() + 10 + msgp.Int64Size
 	return
 }
 

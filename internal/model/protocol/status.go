@@ -19,9 +19,15 @@ var (
 	Health = rpc.Define[None, HealthReply](110, "Health", sequencer, relay, gateway, history, operator).WithoutLease()
 	// Activity has a relay sum up the last second of its log.
 	Activity = rpc.Define[ActivityRequest, ActivityReply](111, "Activity", gateway, operator)
-	// Timeline asks a gateway where the time went for a transaction that it handled lately.
+	// Timeline asks a gateway where the time went for a transaction that it handled lately, or what one that it has waits for.
 	Timeline = rpc.Define[FindRequest, TimelineReply](112, "Timeline", gateway, operator)
+	// Contention has a relay sum up one account's part in the last second of its log.
+	Contention = rpc.Define[ContentionRequest, ContentionReply](127, "Contention", gateway)
 )
+
+// TimelineCost is charged to a client for each gateway that is asked for a Timeline. That looks it up in the loop that
+// all its transactions pass through, so the price is far above what it takes.
+const TimelineCost = 4 * time.Millisecond
 
 // Behind is why a node is not ready that works, but is too far behind the leader.
 const Behind = "catching up with the log: it lacks some of what was saved 5 s ago"
@@ -178,9 +184,41 @@ type Sighting struct {
 	Groups   []entry.Group
 }
 
-// A TimelineReply has no steps if the gateway does not remember the transaction.
+// A ContentionRequest names an account.
+type ContentionRequest struct {
+	Address common.Address
+}
+
+// A ContentionReply counts the entries that claim any of the account's keys. Rates are for a second.
+type ContentionReply struct {
+	Rate, VoidRate float64
+	Keys           []KeyUse // those that are written, the most contended first
+	IsSample       bool     // the rates are estimates
+	WorkMicros     uint32
+}
+
+// A KeyUse counts the entries that claim a key.
+type KeyUse struct {
+	Key           entry.Key
+	Reads, Writes float64 // Reads counts those that may not write it
+	Waits         float64 // of both kinds, those that take its value from an earlier entry
+}
+
+// A TimelineReply is empty if the gateway neither has the transaction nor remembers it.
 type TimelineReply struct {
-	Steps []Step
+	Steps []Step // once it has ended
+	Wait  *Wait  // until then
+}
+
+// A Wait is what an unfinished transaction waits for at a gateway.
+type Wait struct {
+	For       string // "nonce", "group", "lane", "quota", "log", "outcome" or "gateway"
+	Reason    string
+	Group     *entry.Group // if that is known
+	Nonce     *uint64      // the sender's first that is not saved, if that is what it waits for
+	IsSaved   bool
+	Deadline  entry.Deadline
+	AgeMicros int64
 }
 
 // A Step is a stretch of a transaction's wait.
