@@ -98,6 +98,22 @@ One part was worth mending, and helps every role. A run found its claims by a lo
 | Before | 0.18 to 0.20 | 0.67 to 0.73 | 2.5 to 2.8 | 14 to 18 | 49 to 59 |
 | After | 0.15 to 0.24 | 0.51 to 0.59 | 1.3 to 1.4 | 2.3 to 3.1 | 7 to 15 |
 
+### Rehearsals that ran too far ahead
+
+On `full-bundles`, where one paymaster chains all the load, forerunners fell behind at 1,600 bundles a second. Three quarters of the signatures were still checked on the chain's core.
+A rehearsal read an account's nonce from its witness while the account's last bundle was still waiting. The EntryPoint then gave up at the first operation. So a backlog spoilt the rehearsals, which made the backlog grow.
+Now a rehearsal takes the writes of earlier rehearsals, and only 16 entries are rehearsed before their turn. Single runs on four shared cores, with 100 accounts and 4,000 bundles waiting:
+
+| Rehearsals | Bundles a second | Signatures left to the chain |
+|---|---|---|
+| As before | 1,456 | 77% |
+| They build on each other | 1,739 | 79% |
+| At most 16 ahead; at most 8 | 2,307; 2,687 | 49%; 35% |
+| **Both, with 16** | **3,064** | **26%** |
+| Both, with 32 | 2,497 | 57% |
+
+The first alone does little, because one rehearsal that fails misleads those of all its accounts' next bundles.
+
 How soon a forerunner has an entry is in [a page of its own](the-second-runs-wait.md). A forerunner that a leading sequencer carries has not been measured at speed.
 
 **Other workloads.** We recorded 10,000 entries each of `hot-pool`, `market`, `entry-point`, `order-books`, `nft-drops`, `dynamic`, `busy-sender`, `factory` and `wallets`, and played the last 9,000. Every run equalled its settlement.

@@ -347,6 +347,40 @@ func TestARehearsalChecksASignatureAheadAndDecidesNothing(t *testing.T) {
 	}
 }
 
+func TestRehearsalsBuildOnEachOtherAndStayNearTheirChain(t *testing.T) {
+	// It checks a signature and counts, but only if its count is the one in its input, as an account does with its nonce.
+	p := program.New().Op(vm.PUSH0, vm.SLOAD, vm.PUSH0, vm.CALLDATALOAD, vm.EQ)
+	p.Push(p.Size()+4).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST)
+	code := p.StaticCall(nil, 1, 0, 128, 0, 32).Append(counter).Bytes()
+	b := newBench(t, 1<<20)
+	b.codes.Add(crypto.Keccak256Hash(code), code)
+	call := func() *entry.Entry {
+		count := common.Hash{31: byte(len(b.entries))}
+		e := b.call(1, code, entry.Position(len(b.entries)))
+		e.Raw, _ = types.NewTx(&types.LegacyTx{Nonce: 1, To: &common.Address{1}, Gas: 100_000, Data: count[:]}).MarshalBinary()
+		return e
+	}
+	call()
+	b.read()
+	b.work()
+	sound := b.executor
+	for round := range 2 {
+		x := &counting{Executor: sound}
+		b.executor = x
+		call()
+		call().Claims[0].Value[31] = byte(len(b.entries) - 1) // the only witness that is still right
+		for range 40 {
+			call()
+		}
+		b.read()
+		b.work()
+		if rehearsed := x.drafts - 42; rehearsed != 16 || x.withChecks != 16 {
+			t.Errorf("in round %d it has rehearsed %d entries, and run %d with checks at hand", round, rehearsed, x.withChecks)
+		}
+		b.expectCount(entry.Position(len(b.entries)), byte(len(b.entries)))
+	}
+}
+
 type counting struct {
 	ahead.Executor
 	drafts, withChecks int

@@ -119,6 +119,7 @@ func (g *graph) link(n *node) {
 }
 
 func (g *graph) push(light *step.FIFO[*node], n *node) {
+	g.rehearsals.leave(n)
 	n.stage, n.job.readyAt = ready, time.Duration(g.now.Load())
 	if n.isHeavy {
 		g.heavy.Push(n)
@@ -166,7 +167,9 @@ func (g *graph) move(n *node, to stage) {
 	if n.stage == ready && !n.isHeavy {
 		g.readyGas -= n.job.mostGas
 	}
-	n.stage = to
+	if n.stage = to; to != waiting {
+		g.rehearsals.leave(n)
+	}
 }
 
 // strand takes an entry that can't be run.
@@ -181,6 +184,7 @@ func (g *graph) strand(n *node) {
 // the one that is likeliest to be the next on its hottest key, and returns that for the caller to take or push.
 func (g *graph) release(n *node) (heir *node) {
 	g.move(n, final)
+	n.guess.Store(&n.effects)
 	var best int32
 	for in := n.waiting; in != nil; in = n.waiting {
 		reader, score := in.reader, in.count

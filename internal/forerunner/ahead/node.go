@@ -17,12 +17,15 @@ import (
 type node struct {
 	position entry.Position
 
-	// The graph's lock guards these two.
+	// The graph's lock guards these three.
 	stage   stage
+	isAhead bool   // it counts among rehearsals.ahead
 	waiting *input // lists one input of each entry that waits for it, the newest first
 
 	// effects are set before the stage is final, and then never change.
 	effects effects
+	// guess is for rehearsals alone: the effects once it is final, and until then those of its own rehearsal, or nil.
+	guess atomic.Pointer[effects]
 	// told is the protocol.RunState. It changes once, and run is set before.
 	told atomic.Uint32
 	run  run

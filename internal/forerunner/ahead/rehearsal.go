@@ -5,12 +5,16 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
 
-// A rehearsal takes about as long as runs of rehearsalGas.
-const rehearsalGas = gasPerWorker / 2
+const (
+	// A rehearsal takes about as long as runs of rehearsalGas.
+	rehearsalGas = gasPerWorker / 2
+	// At most mostAhead entries are rehearsed before their turn. A rehearsal on a wrong input may end before its checks, and misleads
+	// those that read from it. So far ahead of a chain nearly all would, and the further it was behind, the slower it would go.
+	mostAhead = 16
+)
 
 // rehearsals take the checks of signatures and proofs off a chain's core. Those can be most of a run, and seldom depend on the entry before.
 // So while an entry waits for its writers, another core runs it on the best inputs at hand, and keeps nothing but the results of its checks.
@@ -19,6 +23,7 @@ const rehearsalGas = gasPerWorker / 2
 type rehearsals struct {
 	kinds [1 << 10]uint64  // each at its remainder. One that displaces another costs only time
 	queue step.FIFO[*node] // some of which may have ceased to wait
+	ahead int              // the entries that have been taken, and still wait
 }
 
 // kindOf stands for the contract and the function that a transaction calls.
@@ -51,7 +56,7 @@ func (r *rehearsals) gas() uint64 {
 	for r.queue.Len() > 0 && r.queue.Peek().stage != waiting {
 		r.queue.Pop()
 	}
-	return uint64(r.queue.Len()) * rehearsalGas
+	return uint64(min(r.queue.Len(), mostAhead-r.ahead)) * rehearsalGas
 }
 
 // take gives an entry to a worker, or returns nil.
@@ -60,22 +65,35 @@ func (r *rehearsals) take() *node {
 		return nil
 	}
 	n := r.queue.Pop()
-	n.stage = rehearsing
+	n.stage, n.isAhead = rehearsing, true
+	r.ahead++
 	return n
 }
 
-// rehearse changes only the job's checks, and the inputs that gather replaces.
-func (j *job) rehearse(x Executor, library execute.Library) (gas uint64) {
+// leave takes an entry that has ceased to wait.
+func (r *rehearsals) leave(n *node) {
+	if n.isAhead {
+		n.isAhead = false
+		r.ahead--
+	}
+}
+
+// rehearse changes only the entry's guess, its job's checks, and the inputs that gather replaces.
+func (n *node) rehearse(x Executor, library execute.Library) (gas uint64) {
 	var hint int
+	j := n.job
 	for i := range j.inputs {
-		if in := &j.inputs[i]; in.claim != previousAttempt && in.from.state() == protocol.RunDone {
-			if value := in.from.effects.find(&j.work.Entry.Claims[in.claim].Key, &hint); value != nil {
+		in := &j.inputs[i]
+		if guess := in.from.guess.Load(); guess != nil && in.claim != previousAttempt {
+			if value := guess.find(&j.work.Entry.Claims[in.claim].Key, &hint); value != nil {
 				j.work.Inputs[in.claim] = *value
 			}
 		}
 	}
-	if o, _ := x.Draft(lightGas, &j.work, j.message, library); o != nil {
-		return o.GasUsed
+	o, _ := x.Draft(lightGas, &j.work, j.message, library)
+	if o == nil {
+		return 0
 	}
-	return 0
+	n.guess.Store(&effects{changes: o.Changes})
+	return o.GasUsed
 }

@@ -166,7 +166,7 @@ func (w *Worker) Run(x Executor) (gas uint64) {
 		defer x.UseChecks(nil)
 		if w.isRehearsal {
 			w.after = waiting
-			return w.node.job.rehearse(x, w.library)
+			return w.node.rehearse(x, w.library)
 		}
 		if w.after, gas = w.draft(x, w.node); w.hasReaders {
 			return gas
