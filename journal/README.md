@@ -41,6 +41,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md).
 - [Two runs before a receipt](two-runs.md): who makes the second, what it costs, and a fallback that fed itself.
 - [Two runs before a stored result](two-runs-at-hosts.md): one rule for hosts and history, and the ways of comparing that it replaced.
+- [Who signed it](signers.md): which senders a second machine must recover, and a refusal that the simulation found.
 - [A second reading of two runs](a-second-reading-of-two-runs.md): nine faults, and the tests that had become weaker.
 - [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.

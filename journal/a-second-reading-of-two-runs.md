@@ -58,3 +58,7 @@ Not as strict:
 `docs/promises.md:63` omits that two processes may do. `docs/quarantine.md:34` promises more than 6 keeps.
 
 **I would not sign before 1, 2 and 6 are fixed, and 3 is fixed or listed as open with a marked test.**
+
+## Since then
+All nine are fixed: see [the finishers' side](two-runs.md), [the hosts'](two-runs-at-hosts.md) and [signers](signers.md). Bug 361's tests, the lone host, the tie and K8's sentence are back.
+The lone host and the tie are narrower than they were: they go by agreed settlements, and so find no wrong result of an earlier release. The last three items of the list on tests, but for K8, are as they were.

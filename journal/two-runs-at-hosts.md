@@ -19,6 +19,8 @@ A record has no writes, so history and a restore run it again for a host. The di
 ## Choices
 - **No run takes an input that is not agreed.** A finisher runs ahead, and must run again what was built on a wrong outcome. A host could too. But with settlements its entries already run side by side, and without them it is a fallback. So there each link pays a round trip to another node, and nothing is ever run twice.
 - **Two against two.** A node that makes a second run is given the host's copy of the entry. If that has gone bad, the two agree against an agreed settlement. Never to overrule a settlement would stop a group for good after one fault that two machines share. So the engine ends, and the next reads the log again. At first a second difference was enough for the host to go by its own side. But the bad copy may be the relay's, and `TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers` showed a wrong result stored. Now each relay must have been left out of one reading (`host/engine/doubts.go`). That costs an engine's restart for each relay, and waits while the only other relay is down.
+  A host that does overrule objects to both of the settlement's nodes. Two processes of one machine never overrule.
+- **A relay sums each entry's record and payer.** No outcome depends on them, so no second run checked them, and the block's hash in the record is a Keccak of the host's own. A host compares that sum with the result that it is about to store, and on a difference reads the log again. It costs five bytes and one xxhash at each end. To have a relay match results afterwards, as for replicas, would put a round trip before each store.
 - **The leader spares the last ready node of a job.** It first spared only a group's last *listed* host, and a host did not report itself unless a replica answered. But an empty or stranded replica answers too, and others who object did not ask. Now the leader asks the suspect's peers whether they are ready, also for gateways and history (`TestAGroupsLastReadyHostIsSpared`, which failed before). A spared node's wrong runs only cost time.
 - **Replicas do not hurry an entry that their runner has.** They used to, since the runner had waited 1.5 s for the settlement. Now a runner gives a result as soon as it is stored, so they wait for the settlement like the runner.
 - **Earlier rules' settlements count.** To have other nodes run every entry for every replica would multiply the work of a network that is between its restart and its switch of rules.
@@ -42,7 +44,12 @@ the runs on a settlement's inputs that were checked and repeated later, lineages
 
 The replicas' tallies stay, for what goes bad after the match. So does one watermark in the store, `Checks.Through`, since a restore must know which results of an earlier release to run again.
 
-**What that loses.** A lone host no longer runs its newest results again as it starts, and two tied hosts wait for the third. Both found only a stored result that differs from the log's, which now takes bad memory or an earlier release: [bug 565](bug-565-what-two-runs-do-not-catch.md).
+**What that lost, and what came back.** A lone host no longer ran its newest results again as it started, and two tied hosts waited for the third. Both now compare their newest results with the log (`host/recheck.go`).
+That needs no second engine, since an agreed settlement has the receipt's checksum and every written value. A refuted store answers nothing, and is given up once the log or history can build another.
+It does not find a result that is missing, wrong code, or an earlier release's wrong result, whose settlement had one run too: [bug 565](bug-565-what-two-runs-do-not-catch.md).
+
+**What stays open.** A wrong source, its forced copy and a right host all stop, unless the log refutes the first two. If both replicas had to copy, the result counts as checked. No test has an outrun copy, or a real store of version 3 with `Copied`.
+A spared host's every wrong run costs the leader a round of `Health`. A settlement that comes after a ruling is not compared.
 
 ## Tests
 `TestAHostThatComputesWronglyStoresAndTellsNothingWrongAndIsStopped` and `TestALoneHostThatRepeatsItsFaultGoesOnAndGivesNoWrongValue`, in `internal/host`; `TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue`, in `internal/ops/roles`;

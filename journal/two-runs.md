@@ -63,10 +63,19 @@ Each was found by reading, and then shown by a test that failed, in `agreement/r
 |---|---|---|
 | With two machines that differed, every node was asked in vain, which passed for silence. Then two processes of either machine could decide. A busy machine passed for silent too | Only the finisher's machine may use two processes, never against another machine's run, and not while another says that it is busy. Two machines that differ wait | To let the finisher's machine win keeps the entry moving, but gives a wrong answer whenever that machine is the wrong one |
 | A lane's run on a gateway's results of precompiles could be matched by another node of that gateway's machine | Machines are compared | That alone stops a lane whose only other machine is the gateway's. So the lane then asks itself for a run without help |
-| The lane was blamed for that gateway's mistake | The lane repeats the run without help. If that is right, the gateway is blamed | A fault of the lane that does not come again is thus laid on the gateway. To compare the precompiles' results themselves would tell the two apart |
+| The lane was blamed for that gateway's mistake | The lane repeats the run without help, and then the gateway does. Whichever is wrong again is blamed | At first the gateway was blamed whenever the lane's repeat was right. So a passing fault of the lane stopped a sound gateway, against K8. Now nobody is stopped for a passing fault in such a run |
 | A case waited for a paused node once all others had refused it | An overdue rerun does not keep the next round from starting | |
 | Three heavy entries filled a node's window for light ones | Each weight has its own line and window | With two windows and one line, each step would walk through all cases of the weight that is full |
 | The checksum hashed the outcome anew, so a wrong `Digest` reached the settlement | It covers both | To hash only the `Digest` is cheaper, but misses an outcome that was spoilt afterwards |
+
+## What was still computed once
+
+| | Now | What else was considered |
+|---|---|---|
+| The sender and the authorities | [Another machine recovers them](signers.md), where the log's nonces are no check | |
+| A settlement's checksums of the receipt and the writes | The run's checksum covers them, and the settlement takes the very values that were summed (`Summer.Last`). Finishers and forerunners computed both already. A host's answer has no code, so a settlement with a digest leaves that out of `Writes` | To ignore them where there is a digest: a resend and `weft verify` have only the receipt to compare |
+| Two machines that differ waited silently | After a second the node logs it, and says it in `weft status` and `weft_node_awaits_third_machine`. It waits on if one of the two dies, since the survivor may be the wrong one | |
+| Heavy reruns went in the order of arrival | Clients take turns, by gas. With 100 of one client's in line, another's is agreed within 5 ms of the scripted world's time | Light ones keep the log's order, in which they are released |
 
 ## What it replaced
 Sequencers compared each later settlement of an entry with the first, because a borrower's could hide the one that a client's receipt rested on. Both are agreed now, so that went, with its look-up for each settlement.
@@ -83,6 +92,6 @@ Finishers no longer settle on a host's word, or leave calls of new code to hosts
 ## What stays open
 - A release that is wrong everywhere, and bytes that go bad in memory after the check. Without forerunners that includes the finisher's copy of an agreed input, since the second runner is given it. Hosts find that afterwards, as before.
 - The outcome of an entry that relays have pruned rests on what hosts have stored, as witnesses and reads do.
-- A settlement's checksums of the receipt and the writes are computed once, from the agreed outcome. The sender is recovered once, by the gateway, and every run takes it from the entry.
-- Nothing tells the operator that two machines differ and wait for a third. The simulation has no network of two machines.
-- The second run of a heavy entry is charged to no client. It has a quarter of a node's cores at most.
+- The simulation has no network of two machines, and no helped run. A lane's call to itself has run only against the scripted world, and if that run replaces its helped one, nobody is blamed.
+- With forerunners a rerun still gets the finisher's inputs, so one forerunner that has other inputs loses to it.
+- The fallback with 400 groups, and a frozen forerunner, have run only on the fake clock. The 2.0 and 3.4 ms were measured before the forerunner's later speed-ups.

@@ -132,6 +132,12 @@ groups:
         annotations:
           summary: 'A node gave a wrong result and was stopped. "weft status" names it; see docs/quarantine.md.'
 
+      - alert: WeftAwaitsThirdMachine
+        expr: weft_node_awaits_third_machine > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Two machines differ on a result, and {{ $labels.node }} waits for a third. See docs/quarantine.md."
+
       - alert: WeftSettlementDiffers
         expr: increase(weft_host_settlements_differing_total[15m]) > 0 or increase(weft_sequencer_spared_suspects_total[15m]) > 0
         labels: {severity: page}

@@ -148,6 +148,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'A node gave a wrong result and was stopped. "weft status" names it; see docs/quarantine.md.'}
 
+  - name: two machines differ
+    interval: 1m
+    input_series:
+      - {series: 'weft_node_awaits_third_machine{node="gateway-0"}', values: 0 0 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeftAwaitsThirdMachine, exp_alerts: []}
+      - eval_time: 2m
+        alertname: WeftAwaitsThirdMachine
+        exp_alerts:
+          - exp_labels: {severity: page, node: gateway-0}
+            exp_annotations: {summary: "Two machines differ on a result, and gateway-0 waits for a third. See docs/quarantine.md."}
+
   - name: one clock that is ahead pages nobody; most do
     interval: 1m
     input_series:

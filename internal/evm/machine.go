@@ -337,6 +337,9 @@ func fixedGas(msg *Message) (intrinsic, floor uint64, err error) {
 
 var osaka = ChainConfig(0).Rules(new(big.Int), true, 0)
 
+// ChainID returns that of the chain whose rules it runs.
+func (m *Machine) ChainID() uint64 { return m.chainID }
+
 // ChainConfig has every fork up to Osaka active from genesis. It names them one
 // by one, so that a newer go-ethereum can't change what an old log means.
 func ChainConfig(chainID uint64) *params.ChainConfig {

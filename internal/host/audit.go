@@ -93,7 +93,7 @@ func (r *replica) seekVote(ctx context.Context, patience time.Duration) []peer {
 		replicas := r.compare(ctx, at)
 		var behind []*peers.Member
 		for _, p := range replicas {
-			if p.At >= at || p.differs {
+			if p.Stored >= at || p.differs {
 				return replicas
 			}
 			if !p.Stranded {

@@ -29,7 +29,7 @@ func aloneAndWrong(t *testing.T) *hosttest.Rig {
 	r.Rest()
 	stockAt(t, r, second, r.Last())
 	r.Stop(second)
-	r.StartHost(first)
+	r.StartBehind(first, hosttest.WithoutEntries())
 	stockAt(t, r, first, r.Last())
 	return r
 }

@@ -344,7 +344,7 @@ func TestTwoWhoDisagreeWaitForTheThird(t *testing.T) {
 	r.Run(100)
 	r.Stop(third)
 	plant(t, r, first)
-	r.StartHost(first)
+	r.LaunchBehind(first, hosttest.WithoutEntries())
 	for _, name := range replicas[:2] {
 		r.Until(name+" stops answering", func() bool { return strings.Contains(r.Env(name).NotReady(), "no majority") })
 	}

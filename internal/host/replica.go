@@ -64,6 +64,7 @@ type replica struct {
 	alarm    chan struct{} // follows each setting of disputed
 	voting   wait.Mutex
 
+	recheck      recheck
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed
 	history      replayer
@@ -97,8 +98,9 @@ func (r *replica) position() entry.Position {
 func (r *replica) advance(ctx context.Context) error {
 	for patience := firstVotePatience; ctx.Err() == nil; patience = 0 {
 		peers := r.seekVote(ctx, patience)
-		if r.disputed.Load() {
+		if r.noteVoters(peers); r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
+			r.endDispute(ctx)
 			wait.For(ctx, watchEvery/4)
 			continue
 		}
@@ -111,6 +113,9 @@ func (r *replica) advance(ctx context.Context) error {
 			continue
 		} else if err != nil {
 			return err
+		}
+		if r.recheckIfAlone(ctx); r.disputed.Load() {
+			continue
 		}
 		r.copied = false
 		if r.stranded.Load() {
@@ -136,6 +141,9 @@ func (r *replica) advance(ctx context.Context) error {
 		}
 		r.env.SetNotReady("not following the log, because " + err.Error())
 		r.env.Log.Warn("the host stops following the log", "position", r.position(), "why", err)
+		if errors.Is(err, engine.ErrContradicted) { // which may come again at once
+			wait.For(ctx, watchEvery/4)
+		}
 	}
 	return ctx.Err()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -114,6 +115,39 @@ func TestAHostWhoseRelayHasABadCopyOfAnEntryReadsAnothers(t *testing.T) {
 	})
 }
 
+// No outcome depends on these, so the settlement matches all the same.
+func TestAHostStoresNoRecordOrPayerThatHasGoneBad(t *testing.T) {
+	if clocktest.Run(t, TestAHostStoresNoRecordOrPayerThatHasGoneBad) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Stop(first)
+	r.Run(100)
+	r.Rest()
+	r.Stop(second)
+	r.Stop(third)
+	spoils := []func(*entry.Entry){func(e *entry.Entry) { e.Payer++ }, func(e *entry.Entry) { e.Hash[0]++ }, func(e *entry.Entry) { e.FirstLog++ }}
+	var readings, spoiled atomic.Uint64
+	r.LaunchBehind(first, &hosttest.Censor{KeepsSums: true, Alter: func(e *entry.Entry) {
+		if e.Position+50 > r.Last() && len(e.Raw) > 0 {
+			spoiled.CompareAndSwap(0, uint64(e.Position))
+		}
+		if spoiled.Load() == uint64(e.Position) {
+			if n := int(readings.Add(1)); n <= len(spoils) {
+				spoils[n-1](e)
+			}
+		}
+	}})
+	stockAt(t, r, first, r.Last())
+	if readings.Load() <= uint64(len(spoils)) {
+		t.Errorf("it has stored the entry's bad copy number %d", readings.Load())
+	}
+	r.StartHost(second)
+	r.StartHost(third)
+	r.Check()
+	expectNoStoreGivenUp(t, r)
+}
+
 func expectBadCopyReadAgain(t *testing.T, r *hosttest.Rig, spoils func(entry.Position) bool) {
 	r.Stop(first)
 	r.Run(200)
@@ -146,8 +180,7 @@ func TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack(t *testing.T) {
 	plantAt(t, r, first, entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}) // which nobody asks for meanwhile
 	r.Stop(second)
 	r.Stop(third)
-	r.StartHost(first)
-	r.Ready(first)
+	r.StartBehind(first, hosttest.WithoutEntries())
 	r.StartHost(second)
 	r.StartHost(third)
 	expectCounted(r, first, "diverged")
@@ -160,10 +193,22 @@ func TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack(t *testing.T) {
 
 // The value is under a right checksum, as if the host's memory had gone bad after the match.
 func TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch(t *testing.T) {
-	known.Bug(t, 565).MayFailWith("it gives the wrong value")
 	if clocktest.Run(t, TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch) {
 		return
 	}
+	expectNoWrongValueAlone(t, func(r *hosttest.Rig) { r.StartHost(first) })
+}
+
+// That stands for a result that is too old to be compared, and for a host that has never stopped.
+func TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad(t *testing.T) {
+	known.Bug(t, 565).MayFailWith("it gives the wrong value")
+	if clocktest.Run(t, TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad) {
+		return
+	}
+	expectNoWrongValueAlone(t, func(r *hosttest.Rig) { r.StartBehind(first, hosttest.WithoutEntries()) })
+}
+
+func expectNoWrongValueAlone(t *testing.T, start func(*hosttest.Rig)) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
 	stray := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
@@ -172,7 +217,7 @@ func TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch(t *testing.T) {
 	r.Rest()
 	r.Stop(second)
 	r.Stop(third)
-	r.StartHost(first)
+	start(r)
 	r.Until("it answers", func() bool {
 		read, err := protocol.Read.Call(t.Context(), r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{stray}})
 		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
@@ -180,6 +225,47 @@ func TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+// The first host's last result is the true one, but for what has gone bad.
+func TestATieEndsWithoutTheThirdIfTheLogRefutesOneStore(t *testing.T) {
+	if clocktest.Run(t, TestATieEndsWithoutTheThirdIfTheLogRefutesOneStore) {
+		return
+	}
+	for name, spoil := range map[string]func(*protocol.Result){
+		"a value": func(r *protocol.Result) { r.Outcome.Changes[0].After[0]++ },
+		"its gas": func(r *protocol.Result) { r.Outcome.GasUsed++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, longRetention)
+			r.Run(100)
+			r.Stop(third)
+			r.Stop(first)
+			r.Run(100)
+			r.Rest()
+			stockAt(t, r, second, r.Last())
+			inStore(t, r, first, func(s *store.Store) {
+				end, _ := s.Position()
+				page, err := protocol.Outcomes.Call(t.Context(), r.Dial(first).Member(second).Peer, &protocol.OutcomesRequest{After: end})
+				noError(t, err)
+				i := slices.IndexFunc(page.Results, func(r protocol.Result) bool {
+					return r.Outcome.Verdict == entry.Committed && len(r.Outcome.Changes) > 0
+				})
+				spoil(&page.Results[i])
+				page.Results[i].Outcome.Digest++ // so that the tallies differ in any case
+				noError(t, s.ApplyChecked(page.Results[:i+1], page.Results[i].Record.Position))
+			})
+			r.StartHost(first)
+			expectCounted(r, first, "diverged")
+			r.Ready(first)
+			r.Ready(second)
+			r.StartHost(third)
+			r.Check()
+			if r.Metric(second, "weft_host_diverged_total") > 0 {
+				t.Error("the right host gave up its state")
+			}
+		})
+	}
 }
 
 func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
@@ -190,7 +276,7 @@ func TestVerifySaysWhichOfTwoReplicasIsWrong(t *testing.T) {
 	r.Run(100)
 	r.Stop(third)
 	plant(t, r, first)
-	r.StartHost(first)
+	r.LaunchBehind(first, hosttest.WithoutEntries())
 	for _, name := range replicas[:2] {
 		r.Until(name+" stops answering", func() bool { return strings.Contains(r.Env(name).NotReady(), "no majority") })
 	}

@@ -32,7 +32,7 @@ func TestFollowersGetTheSettlementsThatTheyLack(t *testing.T) {
 			return
 		}
 		var got []byte
-		_, settled, err := p.cut().Unpack()
+		_, _, settled, err := p.cut().Unpack()
 		if err != nil {
 			t.Fatal(err)
 		}

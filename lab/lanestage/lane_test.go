@@ -323,6 +323,8 @@ func (finishing) Runs(string, *protocol.RunsRequest, func(*protocol.RunsReply, e
 	panic("this benchmark has no forerunner")
 }
 
+func (finishing) TellStandoff(agreement.Standoff) { panic("two runs differ") }
+
 func (finishing) Object(*protocol.Objection) { panic("two runs differ") }
 
 func (finishing) Outcome(*entry.Place, func(*entry.Outcome, error)) {

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
+	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -108,6 +109,37 @@ func (n *node) spoilRun(e *entry.Entry, r *evm.Result) {
 	}
 }
 
+// misread returns a transaction with another sender or authority, if the node gets those wrong, and otherwise nil.
+func (n *node) misread(raw []byte) *evm.Tx {
+	if n.w.wrong.every == 0 {
+		return nil
+	}
+	tx, err := evm.Check(raw, chainID)
+	if err != nil || !n.getsWrong(entry.Position(tx.Hash[0])) || tx.Hash[1]%4 != 0 {
+		return nil
+	}
+	list := tx.Authorities(chainID)
+	if len(list) > 0 {
+		list[0].Authority[9] ^= 1
+	} else {
+		tx.From[9] ^= 1
+	}
+	tx.Delegations = entry.NewDelegations(false, list)
+	return tx
+}
+
+// doTask has a gateway's core recover some signers wrongly.
+func (n *node) doTask(worker *draft.Worker, t *draft.Task) {
+	worker.Do(t)
+	if !t.Checks || t.IsGivenBack() || t.Invalid != nil {
+		return
+	}
+	if tx := n.misread(t.Tx.Raw); tx != nil {
+		n.w.mark("fault: a gateway misreads a signature", n)
+		t.Tx, t.Draft.Run, t.Draft.Reads = tx, nil, nil
+	}
+}
+
 // spoilAnswer stands for a host's wrong run, in what it tells a finisher. Its store stays right, so that the rest of the run can be checked.
 func (w *world) spoilAnswer(o *entry.Outcome) {
 	by := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return entry.NodeIDOf(n.name) == o.Answerer })]
@@ -156,6 +188,14 @@ func (n *node) answerRerun(encoded []byte) (reply *protocol.RerunReply) {
 	if must(err); len(reply.Missing) > 0 {
 		n.w.mark("second run lacks code", n)
 	}
+	for i, wanted := range request.Wanted {
+		if wanted.Detail != protocol.Signers {
+			continue
+		}
+		if tx := n.misread(wanted.Entry.Raw); tx != nil {
+			reply.Runs[i].Sum = rerun.SumOfSigners(tx.Hash, tx.From, tx.Delegations.Authorizations())
+		}
+	}
 	n.spend(runTime + time.Duration(gas)*n.w.gasTime)
 	return reply
 }
@@ -163,6 +203,10 @@ func (n *node) answerRerun(encoded []byte) (reply *protocol.RerunReply) {
 func (o remote) Runs(name string, request *protocol.RunsRequest, done func(*protocol.RunsReply, error)) {
 	to := o.w.nodeNamed(name)
 	callOnce(o, to, func(reply func(*protocol.RunsReply, status)) { to.role.(*forerunner).runs(request, reply) }, done)
+}
+
+func (o remote) TellStandoff(s agreement.Standoff) {
+	o.w.mark("two machines differ, and wait for a third", o, s.Position)
 }
 
 // Object has a gateway or a lane stopped and mended, half of the time. Otherwise the node goes on, as one that is spared does.

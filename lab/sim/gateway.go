@@ -151,7 +151,7 @@ func (o gatewayWorld) Work(tasks []*draft.Task, done func()) {
 	o.background(func() {
 		for _, t := range tasks {
 			began := w.now
-			worker.Do(t)
+			o.doTask(worker, t)
 			o.mispredict(t.Run())
 			gas, checked := t.Gas()
 			took := w.timeOf(gas)

@@ -55,6 +55,7 @@ var planted = []struct {
 		{panel + "reruns.go", "if l := p.first(c, isNew); l != nil {", "if l := p.first(c, func(l *link) bool { return l.Machine == p.roster.Self.Machine || isNew(l) && c.asked != nil }); l != nil {"}, unnamedSecond}},
 	{"what has built on a wrong run is not run again", ": P", edits{{finisher + "hold.go", "if a.hasSupersededInput() {", "if false {"}, {finisher + "hold.go", "return !in.from.isAgreed", "return false"}}},
 	{"a host's answer to a resend is not checked", ": P", edits{{finisher + "hosts.go", "case rpc.CodeOf(err) == rpc.Pruned:", "case true || rpc.CodeOf(err) == rpc.Pruned:"}}},
+	{"no second machine checks a sender", ": P", edits{{"gateway/signers/signers.go", "return tx.Nonce == 0 || ", "return "}}},
 	{"a prediction passes for a witness", "P2: a witness", edits{{laneLoop + "events.go", "u.cell.base, u.cell.baseAt = u.out, position", "u.cell.base, u.cell.baseAt, u.cell.witness.Value = u.out, position, u.out"}}},
 	{"a refusal does not look at the nonce", "P4: a duplicate", edits{{pool + "refusal.go", " || j.sender.free > j.tx.Nonce)", ")"}}},
 	{"an unanswered submission is forgotten", "P4: a refused", edits{{pool + "refusal.go", "(j.exposure == unsent || refusal.Expired):", "true:"}}},

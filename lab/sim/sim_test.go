@@ -30,7 +30,7 @@ func TestSeeds(t *testing.T) {
 		"finisher runs a borrowed entry", "finisher hedges a second run", "second run lacks code", "finisher runs again what has built on a wrong outcome",
 		"finisher has a run matched by a forerunner", "finisher has inputs from two forerunners", "finisher objects to a forerunner",
 		"fault: relays say that they have pruned an entry", "finisher objects to a gateway", "finisher objects to a lane", "finisher objects to a host", "fault: a host answers with a wrong outcome",
-		"fault: a prediction has a wrong value", "fault: an update has a wrong value",
+		"fault: a gateway misreads a signature", "fault: a prediction has a wrong value", "fault: an update has a wrong value",
 		"fault: crash of a lane at work", "fault: pause of a lane at work", "fault: a lane at work is cut off from some nodes",
 		"fault: crash of a lane with a backlog", "fault: pause of a lane with a backlog", "fault: a lane with a backlog is cut off from some nodes",
 		"fault: an offer or its answer is lost", "fault: an offer is repeated", "fault: a report is lost", "fault: a report is repeated",

@@ -20,6 +20,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -32,6 +33,8 @@ type World interface {
 	Rerun(node string, request *protocol.RerunRequest, done func(*protocol.RerunReply, error))
 	// Object tells the leader.
 	Object(*protocol.Objection)
+	// TellStandoff tells the operator.
+	TellStandoff(Standoff)
 }
 
 // A Caller is whoever opens the cases. The panel calls it within a step.
@@ -53,9 +56,12 @@ type Case struct {
 	Position entry.Position
 	Gas      uint64 // that a run may take
 	Owner    any
+	// Client is whom its reruns are charged to. Clients take turns, and the cases of one go in order.
+	Client uint64
 	// Helper, unless it is nil, is a node whose results of precompiles the caller's own run may use.
 	Helper *Node
 	// Detail is what forerunners are asked for: more than the checksum if the caller lacks inputs, or will make no run.
+	// A case of protocol.Signers has no outcome, and is never opened.
 	Detail protocol.Detail
 
 	// Agreed has the outcome, and Second is the other node that got it. They are set once, and never before the case has begun.
@@ -67,6 +73,8 @@ type Case struct {
 	hasBegun bool
 	isClosed bool
 	isVoided bool
+	// isDisputed means that it has had runs that differ.
+	isDisputed bool
 
 	expected    []*link // the forerunners that it waits for
 	expecting   [3]*link
@@ -90,6 +98,8 @@ type Run struct {
 	Sum uint64
 	// Outcome is nil, or whole.
 	Outcome *entry.Outcome
+	// Checksums are the Outcome's, as the Sum covers them.
+	Checksums entry.Checksums
 
 	helper    *Node // see Case
 	isForerun bool
@@ -121,9 +131,11 @@ type Panel struct {
 	objectedAt           map[string]time.Duration
 	isRepeating          bool // a helped run that has lost
 
-	awaited step.FIFO[awaited]        // the light cases that have begun, and wait for forerunners
-	lines   [weights]step.FIFO[*Case] // for a rerun
-	sentAt  time.Duration
+	awaited  step.FIFO[awaited]         // the light cases that have begun, and wait for forerunners
+	lines    [weights]fair.Queue[*Case] // for a rerun
+	lined    int64                      // numbers those
+	disputes step.FIFO[dispute]         // oldest first; some are decided
+	sentAt   time.Duration
 }
 
 // New returns a panel without cases. The seed chooses which of equal nodes it prefers.
@@ -189,7 +201,7 @@ func (c *Case) add(r Run) {
 		c.runs = c.room[:0]
 	}
 	if i := slices.IndexFunc(c.runs, func(old Run) bool { return old.By.ID == r.By.ID && old.Sum == r.Sum }); i >= 0 && r.Outcome == nil {
-		r.Outcome = c.runs[i].Outcome
+		r.Outcome, r.Checksums = c.runs[i].Outcome, c.runs[i].Checksums
 	}
 	c.drop(r.By)
 	c.runs = append(c.runs, r)
@@ -222,6 +234,7 @@ func (p *Panel) advance(c *Case) {
 		p.caller.Decided(c)
 	case len(c.expected) > 0 && !c.isOverdue:
 	default:
+		p.noteDispute(c)
 		p.lineUp(c)
 	}
 }
@@ -229,7 +242,7 @@ func (p *Panel) advance(c *Case) {
 func (p *Panel) lineUp(c *Case) {
 	if !c.isRerunning {
 		c.isRerunning = true
-		p.lines[weightOf(c.Gas)].Push(c)
+		p.push(c)
 	}
 }
 
@@ -282,8 +295,8 @@ func (p *Panel) decide(c *Case) bool {
 	if a == nil {
 		return false
 	}
-	sum := a.Sum
-	i := slices.IndexFunc(c.runs, func(r Run) bool { return r.Sum == sum && r.Outcome != nil })
+	sum, needsOutcome := a.Sum, c.Detail != protocol.Signers
+	i := slices.IndexFunc(c.runs, func(r Run) bool { return r.Sum == sum && (r.Outcome != nil || !needsOutcome) })
 	if i < 0 {
 		i = slices.IndexFunc(c.runs, func(r Run) bool { return r.Sum == sum && len(r.packed) > 0 })
 	}
@@ -291,7 +304,7 @@ func (p *Panel) decide(c *Case) bool {
 	case i < 0:
 		p.recall(c, sum)
 		return false
-	case c.runs[i].Outcome == nil && !p.unpack(c, &c.runs[i]):
+	case needsOutcome && c.runs[i].Outcome == nil && !p.unpack(c, &c.runs[i]):
 		c.drop(c.runs[i].By)
 		return p.decide(c)
 	}
@@ -313,8 +326,11 @@ func (p *Panel) unpack(c *Case, r *Run) bool {
 			return false
 		}
 	}
-	r.Outcome, err = r.packed.Unpack(work)
-	return err == nil && p.summer.Sum(work, r.Outcome) == r.Sum
+	if r.Outcome, err = r.packed.Unpack(work); err != nil || p.summer.Sum(work, r.Outcome) != r.Sum {
+		return false
+	}
+	r.Checksums = p.summer.Last
+	return true
 }
 
 // The leader is told of one node at most once in objectEvery.
@@ -327,28 +343,35 @@ func (p *Panel) judge(c *Case, r *Run) {
 		return
 	}
 	if p.Counts.Differences++; isWrongRun && r.helper != nil {
-		p.repeat(c, r.helper)
+		p.repeat(c, p.own.Node, r.helper)
 	} else {
 		p.object(c, r.By, isWrongRun)
 	}
 }
 
-// repeat finds whose fault a helped run is: the helper's, if the caller's node gets it right without help. It takes one case at a time.
-func (p *Panel) repeat(c *Case, helper *Node) {
+// repeat finds whose fault a helped run is, by having each of its nodes make it alone. It takes one case at a time.
+// If both get it right, the fault has passed. Nobody is blamed then, since one faulty machine must stop no node of another.
+func (p *Panel) repeat(c *Case, nodes ...*Node) {
 	if p.isRepeating {
 		return
 	}
-	p.isRepeating = true
 	b := new(batch)
 	p.addTo(b, c)
-	p.world.Rerun(p.own.Name, &b.request, func(reply *protocol.RerunReply, err error) {
-		switch p.isRepeating = false; {
+	p.isRepeating = true
+	p.repeatAt(c, &b.request, nodes)
+}
+
+func (p *Panel) repeatAt(c *Case, request *protocol.RerunRequest, nodes []*Node) {
+	p.world.Rerun(nodes[0].Name, request, func(reply *protocol.RerunReply, err error) {
+		switch {
 		case err != nil || len(reply.Runs) != 1 || reply.Runs[0].State != protocol.RunDone: // the next such run is repeated too
-		case reply.Runs[0].Sum == c.Agreed.Sum:
-			p.object(c, helper, true)
-		default:
-			p.object(c, p.own.Node, true)
+		case reply.Runs[0].Sum != c.Agreed.Sum:
+			p.object(c, nodes[0], true)
+		case len(nodes) > 1:
+			p.repeatAt(c, request, nodes[1:])
+			return
 		}
+		p.isRepeating = false
 	})
 }
 

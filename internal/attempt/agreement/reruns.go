@@ -61,17 +61,23 @@ func (p *Panel) sendReruns() time.Duration {
 
 func (p *Panel) hasLine() bool { return p.lines[light].Len()+p.lines[heavy].Len() > 0 }
 
+func (p *Panel) push(c *Case) {
+	p.lined++
+	p.lines[weightOf(c.Gas)].Push(&fair.Item[*Case]{Value: c}, c.Client, 0, p.lined, int64(c.Gas))
+}
+
 func (p *Panel) sendLine(w weight) {
 	var batches []*batch
+	var unsent []*Case
 	keepsUp := func(l *link) bool { return p.keepsUp(l, w) }
-	for left := p.lines[w].Len(); left > 0 && slices.ContainsFunc(p.runners, keepsUp); left-- {
+	for p.lines[w].Ready() && slices.ContainsFunc(p.runners, keepsUp) {
 		c := p.lines[w].Pop()
 		if !c.isOpen() {
 			continue
 		}
 		l := p.choose(c)
 		if l == nil {
-			p.postpone(c)
+			unsent = append(unsent, c)
 			continue
 		}
 		i := slices.IndexFunc(batches, func(b *batch) bool { return b.to == l })
@@ -88,6 +94,10 @@ func (p *Panel) sendLine(w weight) {
 	for _, b := range batches {
 		p.send(b)
 	}
+	for _, c := range unsent {
+		p.lines[w].Charge(c.Client, -int64(c.Gas))
+		p.postpone(c)
+	}
 }
 
 func (p *Panel) keepsUp(l *link, w weight) bool {
@@ -99,13 +109,12 @@ func (p *Panel) patienceWith(l *link) time.Duration { return p.caller.Patience()
 
 // postpone takes a case that has no node to ask. If all have had their turn, it begins again after a pause. It does not wait for a rerun that is overdue.
 func (p *Panel) postpone(c *Case) {
-	line := &p.lines[weightOf(c.Gas)]
 	if len(c.asked) == 0 {
-		line.Push(c)
+		p.push(c)
 		return
 	}
 	c.asked, c.wasPutOff, c.tries = nil, false, min(c.tries+1, mostDoublings)
-	p.clock.After(firstPause<<c.tries, func() { line.Push(c) })
+	p.clock.After(firstPause<<c.tries, func() { p.push(c) })
 }
 
 // isCallers reports whether a node's machine has a part in the caller's own run.
@@ -163,7 +172,9 @@ func (p *Panel) first(c *Case, fits func(*link) bool) *link {
 // addTo asks for the outcome too, unless the only other run has one, or is going to.
 func (p *Panel) addTo(b *batch, c *Case) {
 	work, detail := p.caller.Work(c), protocol.WithOutcome
-	if len(c.runs) == 1 && c.runs[0].Outcome != nil || !c.hasBegun && c.Detail != protocol.WithOutcome {
+	if c.Detail == protocol.Signers {
+		detail = protocol.Signers
+	} else if len(c.runs) == 1 && c.runs[0].Outcome != nil || !c.hasBegun && c.Detail != protocol.WithOutcome {
 		detail = protocol.SumOnly
 	}
 	if !c.hasBegun {

@@ -23,8 +23,9 @@ type stage struct {
 	panel  *Panel
 	roster *Roster
 	// answer returns a node's checksum. With neither that nor an error, the node stays silent.
-	answer   func(node string, isHeavy bool) (uint64, error)
-	suspects []string
+	answer    func(node string, isHeavy bool) (uint64, error)
+	suspects  []string
+	standoffs []Standoff
 }
 
 func newStage(answer func(node string, isHeavy bool) (uint64, error), names ...string) *stage {
@@ -44,6 +45,7 @@ func newStage(answer func(node string, isHeavy bool) (uint64, error), names ...s
 
 func (s *stage) Roster() *Roster              { return s.roster }
 func (s *stage) Object(o *protocol.Objection) { s.suspects = append(s.suspects, o.Suspect) }
+func (s *stage) TellStandoff(t Standoff)      { s.standoffs = append(s.standoffs, t) }
 func (s *stage) Decided(*Case)                {}
 func (s *stage) Patience() time.Duration      { return 20 * time.Millisecond }
 
@@ -186,16 +188,64 @@ func TestHeavyRerunsHoldUpNoLightOne(t *testing.T) {
 }
 
 func TestAHelpedRunIsRepeatedBeforeAnybodyIsBlamed(t *testing.T) {
-	for suspect, unhelped := range map[string]uint64{"b-gateway": right, "a-lane": wrong} {
-		s := newStage(func(string, bool) (uint64, error) { return unhelped, nil }, "a-lane", "b-gateway", "c-relay", "d-sequencer")
+	for _, suspect := range []string{"b-gateway", "a-lane", ""} { // the last fault does not come again
+		s := newStage(func(node string, _ bool) (uint64, error) {
+			if node == suspect {
+				return wrong, nil
+			}
+			return right, nil
+		}, "a-lane", "b-gateway", "c-relay", "d-sequencer")
 		c := s.begin(lightGas, wrong, "b-gateway")
 		for _, name := range []string{"c-relay", "d-sequencer"} {
 			s.panel.take(c, Run{By: s.roster.Find(entry.NodeIDOf(name)), Sum: right, Outcome: new(entry.Outcome)})
 		}
 		s.panel.advance(c)
 		s.panel.Close(c)
-		if s.pass(10 * time.Millisecond); !slices.Equal(s.suspects, []string{suspect}) {
+		if s.pass(10 * time.Millisecond); !slices.Equal(s.suspects, strings.Fields(suspect)) {
 			t.Errorf("it objects to %v, and should to %s", s.suspects, suspect)
 		}
+	}
+}
+
+func TestAStandoffIsToldUntilAThirdMachineDecides(t *testing.T) {
+	errOfB, errOfC := error(nil), error(errDown)
+	s := newStage(func(node string, _ bool) (uint64, error) {
+		switch node {
+		case "b-relay":
+			return wrong, errOfB
+		case "c-relay":
+			return right, errOfC
+		}
+		return right, nil
+	}, "a-gateway", "a-sequencer", "b-relay", "c-relay")
+	c := s.begin(lightGas, right, "")
+	s.pass(1500 * time.Millisecond)
+	errOfB = errDown
+	s.pass(2 * time.Second)
+	if c.Agreed != nil || len(s.standoffs) != 3 || !slices.Equal(s.standoffs[2].Nodes, []string{"a-gateway", "b-relay"}) {
+		t.Fatalf("%+v is agreed, and it has told %+v", c.Agreed, s.standoffs)
+	}
+	errOfC = nil
+	s.pass(2 * time.Second)
+	told := len(s.standoffs)
+	if s.pass(3 * time.Second); c.Agreed == nil || c.Second.Name != "c-relay" || len(s.standoffs) > told {
+		t.Errorf("%+v is agreed with %+v, and it has told %+v", c.Agreed, c.Second, s.standoffs[told:])
+	}
+}
+
+func TestOneClientsHeavyRerunsHoldUpNoOthers(t *testing.T) {
+	s := newStage(onB(right, nil), "a-gateway", "b-sequencer")
+	begin := func(client uint64) *Case {
+		c := &Case{Gas: heavyGas, Client: client}
+		s.panel.Begin(c, Run{By: s.roster.Self, Sum: right, Outcome: new(entry.Outcome)})
+		return c
+	}
+	for range 100 {
+		begin(1)
+	}
+	s.pass(5 * time.Millisecond)
+	c := begin(2)
+	if s.pass(5 * time.Millisecond); c.Agreed == nil {
+		t.Error("it waits behind the first client's")
 	}
 }

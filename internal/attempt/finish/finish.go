@@ -71,6 +71,8 @@ type Attempt struct {
 	// Helper is the gateway whose results of precompiles this process has taken for the transaction, if any. See evm.Remember.
 	Helper string
 	Payer  protocol.Payer
+	// Client is a fair.ClientID, which its second run is charged to if that is heavy.
+	Client uint64
 	// Deadline and Expires are those of protocol.Submission.
 	Deadline entry.Deadline
 	Expires  bool

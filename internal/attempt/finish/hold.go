@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/attempt/agreement"
+	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -28,6 +29,9 @@ type held struct {
 // openCase begins the search for a second run, and returns how many forerunners that waits for.
 func (f *Finisher) openCase(a *Attempt, detail protocol.Detail) (forerunners int) {
 	a.search = &agreement.Case{Position: a.admission.Place.Position, Gas: a.mostGas, Owner: a, Detail: detail}
+	if a.mostGas > rerun.LightGas { // light ones go in the log's order, in which they are released
+		a.search.Client = a.Client
+	}
 	if a.Helper != "" && a.Helper != f.config.Name {
 		a.search.Helper = f.panel.Roster().Find(entry.NodeIDOf(a.Helper))
 	}
@@ -37,7 +41,7 @@ func (f *Finisher) openCase(a *Attempt, detail protocol.Detail) (forerunners int
 // holdOwnRun takes an attempt that a worker has concluded.
 func (f *Finisher) holdOwnRun(a *Attempt) {
 	a.firstSum = a.sum
-	f.hold(a, agreement.Run{By: f.panel.Roster().Self, Sum: a.sum, Outcome: a.outcome})
+	f.hold(a, agreement.Run{By: f.panel.Roster().Self, Sum: a.sum, Outcome: a.outcome, Checksums: a.checksums})
 }
 
 // canAnticipate reports whether the inputs of an attempt that is not in the graph yet are final, or are probably as predicted.
@@ -105,9 +109,7 @@ func (f *Finisher) release(a *Attempt) {
 			a.blameKeys()
 		}
 	}
-	if a.loan != nil || o.Answerer != 0 {
-		a.settlement = o.Settlement(a.entry.Sender, a.entry.Nonce)
-	}
+	a.settlement = o.SettlementWith(agreed.Checksums, a.entry.Sender, a.entry.Nonce)
 	a.settlement.Second = a.search.Second.ID
 	if a.loan != nil {
 		f.endBorrowed(a)

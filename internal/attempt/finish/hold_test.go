@@ -81,6 +81,8 @@ func (d *node) Rerun(name string, request *protocol.RerunRequest, done func(*pro
 	d.clock.After(o.freeAt-d.clock.Now(), func() { d.later(func() { done(reply, err) }) })
 }
 
+func (d *node) TellStandoff(agreement.Standoff) {}
+
 func (d *node) Object(o *protocol.Objection) { d.objections = append(d.objections, *o) }
 
 // ownCounts leaves out those of second runs.

@@ -52,8 +52,9 @@ type work struct {
 	wasDoomed      bool
 	// outcome is of its last run. Once the attempt is done, that had final inputs, or else it is nil: then hosts must be asked.
 	outcome    *entry.Outcome
-	settlement entry.Settlement // of the outcome
+	settlement entry.Settlement // of the outcome, once that is agreed
 	sum        uint64           // of that run, once the attempt is done
+	checksums  entry.Checksums  // that the sum covers
 	blamed     []entry.Key
 }
 
@@ -202,6 +203,7 @@ func (w *Worker) conclude(x *execute.Executor, a *Attempt, actual *entry.Work) (
 		return gas
 	}
 	a.result.effects, a.result.code, a.sum = effects{o.Verdict, o.Changes}, o.Code, x.Sum(actual, o)
+	a.checksums = x.Last
 	a.wasMisforeseen = a.result.isForeseen.Load() && !a.result.foreseen.isSame(&a.result.effects)
 	if a.wasDoomed = actual.Doomed; o.Verdict == entry.Void && !actual.Doomed {
 		gas += a.blameStructures(x, w.library, a.blameKeys())
@@ -221,9 +223,6 @@ func (w *Worker) run(x *execute.Executor, a *Attempt, on *entry.Work) (gas uint6
 	}
 	if a.outcome = x.Run(on, message, w.library); a.outcome == nil {
 		return 0
-	}
-	if a.loan == nil {
-		a.settlement = a.outcome.Settlement(a.Tx.From, a.Tx.Nonce)
 	}
 	return a.outcome.GasUsed
 }

@@ -1,6 +1,9 @@
 package remote
 
 import (
+	"fmt"
+	"strings"
+
 	"weft.dev/weft/internal/attempt/agreement"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -55,4 +58,8 @@ func callNode[Request, Answer any](w *World, node string, method *rpc.Method[Req
 func (w *World) Object(o *protocol.Objection) {
 	w.env.Log.Error("a node's run of an entry differs from the runs of two others", "suspect", o.Suspect, "position", o.Position, "agreed", o.Agreed, "sameInputs", o.WrongRun)
 	AskLeader(w, protocol.Object, o, func(*protocol.None, error) {})
+}
+
+func (w *World) TellStandoff(s agreement.Standoff) {
+	w.env.NoteStandoff(fmt.Sprintf("%s differ at position %d", strings.Join(s.Nodes, " and "), s.Position), 2*agreement.StandoffEvery)
 }

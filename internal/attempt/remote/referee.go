@@ -46,6 +46,8 @@ type Run struct {
 type Ruling struct {
 	Outcome *entry.Outcome
 	By      [2]string
+	// IsOfTwoMachines is false if two processes had to do.
+	IsOfTwoMachines bool
 }
 
 type referral struct {
@@ -103,11 +105,13 @@ func (r *Referee) IsApart(id entry.NodeID) bool {
 	return other != nil && other.Machine != roster.Self.Machine
 }
 
-// ObjectTo tells the leader of a settlement whose run had the inputs of a ruling, and gave another outcome.
+// ObjectTo tells the leader of each node whose run a settlement tells of. Those had the inputs of a ruling, and gave another outcome.
 func (r *Referee) ObjectTo(note *entry.Settlement, ruling Ruling) {
 	r.world.Post(func() {
-		if suspect := r.panel.Roster().Find(note.Runner()); suspect != nil {
-			r.world.Object(&protocol.Objection{Host: r.world.env.Self.Name, Suspect: suspect.Name, Position: note.Position, WrongRun: true, Agreed: ruling.By, IsSettled: true})
+		for _, id := range [...]entry.NodeID{note.Runner(), note.Second} {
+			if suspect := r.panel.Roster().Find(id); suspect != nil {
+				r.world.Object(&protocol.Objection{Host: r.world.env.Self.Name, Suspect: suspect.Name, Position: note.Position, WrongRun: true, Agreed: ruling.By, IsSettled: true})
+			}
 		}
 	})
 }
@@ -128,7 +132,7 @@ func (refereeCaller) TakeInputs(*agreement.Case, entry.RunInputs) {}
 func (refereeCaller) Patience() time.Duration                     { return refereePatience }
 
 func (r refereeCaller) Decided(c *agreement.Case) {
-	done, ruling := c.Owner.(*referral).done, Ruling{c.Agreed.Outcome, [2]string{c.Agreed.By.Name, c.Second.Name}}
+	done, ruling := c.Owner.(*referral).done, Ruling{c.Agreed.Outcome, [2]string{c.Agreed.By.Name, c.Second.Name}, c.Agreed.By.Machine != c.Second.Machine}
 	r.panel.Close(c)
 	r.world.Later(func() { done(ruling) })
 }

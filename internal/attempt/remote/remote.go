@@ -44,7 +44,8 @@ type World struct {
 // New returns a world with a loop of its own, which has yet to Run. It calls nothing back once the context has ended.
 func New(ctx context.Context, env *node.Env, codes cache.Codes) *World {
 	w := &World{Loop: loop.New(), ctx: ctx, env: env, network: env.Network, codes: codes, rosters: rosters{env: env}, fetchingCode: make(chan struct{}, codeAtOnce)}
-	w.executors.New = func() any { return execute.New(env.Cluster.ChainID) }
+	chainID := env.Cluster.ChainID
+	w.executors.New = func() any { return execute.New(chainID) }
 	return w
 }
 

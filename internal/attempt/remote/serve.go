@@ -33,7 +33,8 @@ func WithReruns(role node.Role) node.Role {
 // ServeReruns has the node answer protocol.Rerun, on at most half of its cores. Heavy requests have a quarter of their own, so that no other waits for them.
 func ServeReruns(env *node.Env, codes cache.Codes) {
 	light, heavy := make(chan struct{}, max(workers.Cores()/2, 1)), make(chan struct{}, max(workers.Cores()/4, 1))
-	executors := sync.Pool{New: func() any { return execute.NewIndependent(env.Cluster.ChainID) }}
+	chainID := env.Cluster.ChainID
+	executors := sync.Pool{New: func() any { return execute.NewIndependent(chainID) }}
 	runs := env.Metrics.NewCounter(prometheus.CounterOpts{Name: "weft_node_second_runs_total", Help: "Entries that another node has asked this one to run a second time."})
 	protocol.Rerun.Handle(env.Server, func(_ context.Context, request *protocol.RerunRequest) (*protocol.RerunReply, error) {
 		cores := light

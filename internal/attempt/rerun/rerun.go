@@ -26,6 +26,11 @@ func Answer(x *execute.Executor, codes cache.Codes, request *protocol.RerunReque
 	missing, library := map[common.Hash]bool{}, execute.Library(codes.Get)
 	for i, bytes := 0, 0; i < len(request.Wanted) && bytes < limits.PageBytes; i++ {
 		wanted, run := &request.Wanted[i], &reply.Runs[i]
+		if wanted.Detail == protocol.Signers {
+			run.State, run.Sum = protocol.RunDone, recoverSigners(wanted.Entry, x.ChainID())
+			gas += wanted.Entry.GasClaim
+			continue
+		}
 		work, err := wanted.Inputs.Unpack(wanted.Entry)
 		if err != nil {
 			return nil, gas, err

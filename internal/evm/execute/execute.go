@@ -58,6 +58,9 @@ func NewIndependent(chainID uint64) *Executor {
 	return &Executor{machine: evm.NewIndependentMachine(chainID)}
 }
 
+// ChainID is evm.Machine.ChainID.
+func (x *Executor) ChainID() uint64 { return x.machine.ChainID() }
+
 // UseChecks is evm.Machine.UseChecks.
 func (x *Executor) UseChecks(checks *evm.Checks) { x.machine.UseChecks(checks) }
 
@@ -151,11 +154,13 @@ func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
 }
 
 // SumOfOwn is Sum for a whole outcome that this process has just computed. It saves digesting that a second time.
-func (x *Executor) SumOfOwn(t *entry.Work, o *entry.Outcome) uint64 {
+func (x *Executor) SumOfOwn(t *entry.Work, o *entry.Outcome) (sum uint64, covered entry.Checksums) {
 	if t.Entry.Rules.Has(compat.DigestWithoutGroups) {
-		return x.SumByDigest(t, o)
+		sum = x.SumByDigest(t, o)
+	} else {
+		sum = x.Sum(t, o)
 	}
-	return x.Sum(t, o)
+	return sum, x.Last
 }
 
 // reasonOf returns the output of a run that failed. go-ethereum also returns a creation's code if that can't be stored, and only rules 1 keep that.

@@ -22,7 +22,7 @@ type Executor interface {
 	Draft(budget uint64, w *entry.Work, msg *evm.Message, library execute.Library) (_ *entry.Outcome, overBudget bool)
 	UseChecks(checks *evm.Checks)
 	Complete(w *entry.Work, o *entry.Outcome)
-	SumOfOwn(w *entry.Work, o *entry.Outcome) uint64
+	SumOfOwn(w *entry.Work, o *entry.Outcome) (uint64, entry.Checksums)
 }
 
 // A Worker runs entries on one core, for as long as any is ready. Its driver does this:
@@ -218,7 +218,8 @@ func (w *Worker) pack(x Executor, n *node) {
 	w.buffer = work.AppendInputs(w.buffer[:0])
 	n.run.inputsBytes = len(w.buffer)
 	w.buffer = o.AppendRun(w.buffer)
-	n.run.sum, n.run.checksums, n.run.packed = x.SumOfOwn(work, o), o.Checksums(), bytes.Clone(w.buffer)
+	n.run.sum, n.run.checksums = x.SumOfOwn(work, o)
+	n.run.packed = bytes.Clone(w.buffer)
 	n.told.Store(uint32(protocol.RunDone))
 	n.job.recycle()
 	n.job = nil

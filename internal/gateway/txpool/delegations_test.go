@@ -1,6 +1,8 @@
 package txpool_test
 
 import (
+	"errors"
+	"math"
 	"math/big"
 	"slices"
 	"testing"
@@ -11,8 +13,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/draft"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // sponsored returns a new account's call, which carries a wallet's authorization.
@@ -93,5 +98,64 @@ func TestALaneWaitsForNoHostAfterADelegationOutsideIt(t *testing.T) {
 	}
 	if !slices.ContainsFunc(chain, followsIt) {
 		t.Fatal("every call had a witness of the new pointer")
+	}
+}
+
+// misread has a gateway spoil what it has recovered of the next transaction.
+func (g *gateway) misread(spoil func(tx *evm.Tx)) {
+	g.onTask = func(task *draft.Task) {
+		spoil(task.Tx)
+		g.onTask, task.Draft.Run, task.Draft.Reads = nil, nil, nil
+	}
+}
+
+func TestAWrongSignerReachesNeitherTheLogNorARefusal(t *testing.T) {
+	wrongSender := func(tx *evm.Tx) { tx.From[0]++ }
+	withAuthority := func(authority common.Address) func(*evm.Tx) {
+		return func(tx *evm.Tx) {
+			tx.Delegations = entry.NewDelegations(false, []entry.Authorization{{Authority: authority, Valid: authority != common.Address{}}})
+		}
+	}
+	for name, c := range map[string]struct {
+		tx    func(a account) *evm.Tx
+		spoil func(*evm.Tx)
+	}{
+		"a first nonce":               {func(a account) *evm.Tx { return a.call(0, idle, nil) }, wrongSender},
+		"a first nonce, for the lane": {func(a account) *evm.Tx { return a.call(0, hot, nil) }, wrongSender},
+		"a later nonce": {func(a account) *evm.Tx {
+			a.n.gateways[1].take(a.call(0, idle, nil)).runs(promptly)
+			return a.call(1, idle, nil)
+		}, wrongSender},
+		"another authority":            {func(a account) *evm.Tx { return a.sponsored(0, idle) }, withAuthority(common.Address{1})},
+		"an authority that is skipped": {func(a account) *evm.Tx { return a.sponsored(0, idle) }, withAuthority(common.Address{})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startHot(t, setup{gateways: 2})
+			var suspects []string
+			n.objects = func(o *protocol.Objection) { suspects = append(suspects, o.Suspect) }
+			g, tx := n.gateways[0], c.tx(n.newAccount())
+			g.misread(c.spoil)
+			s := g.take(tx)
+			if s.await(10 * time.Second); !errors.Is(s.err, txpool.ErrMisread) || len(n.attempts(tx.Hash, math.MaxUint64)) > 0 || !slices.Equal(suspects, []string{g.name}) {
+				t.Fatalf("the answer is %+v, %v, and the suspects are %v", s.result.Outcome, s.err, suspects)
+			}
+			g.take(tx).runs(promptly)
+		})
+	}
+}
+
+// The log knows nothing of the wrong sender, so the transaction seems not to have run.
+func TestAMisreadDuplicateIsNotRefused(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	n.objects = func(*protocol.Objection) {}
+	g, sender := n.gateways[0], n.newAccount()
+	tx := sender.call(1, idle, nil)
+	n.gateways[1].take(sender.call(0, idle, nil)).runs(promptly)
+	n.gateways[1].take(tx).runs(promptly)
+	g.quota = &protocol.Refusal{Message: "over quota"}
+	g.misread(func(tx *evm.Tx) { tx.From[0]++ })
+	s := g.take(tx)
+	if s.await(promptly); !errors.Is(s.err, txpool.ErrMisread) {
+		t.Errorf("the answer is %v", s.err)
 	}
 }

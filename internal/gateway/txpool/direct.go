@@ -34,7 +34,7 @@ func (p *Pool) submit(j *job) {
 	} else if j.nature.wasStale {
 		j.resubmittedBytes = len(j.tx.Raw) + keyBytes*len(d.Reads)
 	}
-	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer, Deadline: j.runBy}
+	a := &finish.Attempt{Tx: j.tx, Owner: j, GasClaim: run.GasClaim(j.tx), LogClaim: run.LogClaim, Replaces: j.replaces, Payer: j.payer, Deadline: j.runBy, Client: j.client.id}
 	a.ByHosts = j.nature.heavy || run.Gas > lightGas && j.nature.cost > lightRun
 	a.Time, a.Ancestry = run.Block()
 	a.Independent = !j.nature.heavy && !j.nature.skipsLane // a heavy job has nowhere else to go

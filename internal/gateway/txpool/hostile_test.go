@@ -339,11 +339,13 @@ func TestWaitingTransactionsKeepNoKeys(t *testing.T) {
 func TestAClientThatFillsTheGatewayIsTurnedAwayAndOthersAreServed(t *testing.T) {
 	const calls, size = 2400, 120 << 10
 	n := startAlone(t, setup{waiting: 1})
-	g, large := n.gateways[0], n.newAccount().call(1, idle, make([]byte, size))
+	g, sender := n.gateways[0], n.newAccount()
+	large := sender.call(2, idle, make([]byte, size))
+	g.take(sender.call(0, idle, nil)).runs(promptly) // or another machine would be asked about the made-up hashes
 	var flood []*submission
 	for i := range calls {
 		tx := *large // all share their bytes, which spares the test's memory
-		tx.Hash[0], tx.Hash[1], tx.Nonce = byte(i), byte(i>>8), uint64(i+1)
+		tx.Hash[0], tx.Hash[1], tx.Nonce = byte(i), byte(i>>8), uint64(i+2)
 		s := &submission{n: n}
 		s.request = txpool.Request{Tx: &tx, Checked: true, Client: "flood", Done: func(_ txpool.Result, err error) { s.answered, s.err = true, err }}
 		g.Receive(&s.request)

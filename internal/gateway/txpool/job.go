@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/gateway/signers"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -29,7 +30,7 @@ const (
 	// In these it is being prepared. If it is for the lane, or is steady and has hot keys, it holds credit.
 	queued        // a core
 	running       // the end of its signature check or run
-	fetching      // witnesses, code or its sender's nonce
+	fetching      // witnesses, code, its sender's nonce or the check of its signers
 	awaitingWrite // the value of a write that is under way
 	awaitingBlock // the block that its run was for
 
@@ -76,6 +77,7 @@ type job struct {
 	queue *fair.Queue[*job] // the one that it is in, if it waits for a core, credit or a group
 	place fair.Item[*job]
 
+	signers  signers.Check
 	exposure exposure
 	replaces entry.Position // its last void attempt
 	// voidBytes is about what the sequencers keep of that.
@@ -303,6 +305,8 @@ func (p *Pool) advance(j *job) {
 		p.end(j, nil)
 	case s == nil:
 		p.awaitCore(j)
+	case j.signers.IsWrong():
+		p.end(j, ErrMisread)
 	case s.hasPassed(j):
 		p.findOriginal(j)
 	case p.config.NeedsChainID && j.exposure != saved && evm.IsUnprotected(j.tx.Raw):
@@ -418,6 +422,7 @@ func (p *Pool) end(j *job, err error) {
 		p.keepPlace(j.tx.Hash, j.rank)
 	}
 	p.remove(j)
+	j.signers.Drop()
 	j.settle(j.owedFor(nil, nil))
 	if j.exposure == ambiguous && j.sender.free <= j.tx.Nonce {
 		p.memory.Unanswered.Add(j.tx.Hash, struct{}{})
@@ -425,7 +430,7 @@ func (p *Pool) end(j *job, err error) {
 	if j.sender != nil {
 		p.leaveSender(j)
 	}
-	j.tx, j.missed = nil, nil // a jobRef may keep the job in memory for a while
+	j.tx, j.missed, j.signers = nil, nil, signers.Check{} // a jobRef may keep the job in memory for a while
 }
 
 // remove undoes add.

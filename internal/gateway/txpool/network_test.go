@@ -50,7 +50,8 @@ type network struct {
 	// toldRefused are those whose refusal a gateway hears of, if it asks the others.
 	toldRefused  []common.Hash
 	lastRefusals map[common.Hash]time.Duration
-	story        *story // nil unless a transcript is being written
+	objects      func(*protocol.Objection) // if nil, an objection fails the test
+	story        *story                    // nil unless a transcript is being written
 
 	rules    *order.Machine
 	feed     feed.Feed

@@ -297,7 +297,17 @@ func (c allCode) Get(hash common.Hash) ([]byte, bool) { return c[hash], c[hash] 
 
 func (allCode) Add(common.Hash, []byte) bool { return false }
 
-func (l *loop) Object(o *protocol.Objection) { l.n.Errorf("%s objects: %+v", l.name, o) }
+func (l *loop) Object(o *protocol.Objection) {
+	if l.n.objects == nil {
+		l.n.Errorf("%s objects: %+v", l.name, o)
+	} else {
+		l.n.objects(o)
+	}
+}
+
+func (l *loop) TellStandoff(s agreement.Standoff) {
+	l.n.Errorf("%s waits for a third machine: %+v", l.name, s)
+}
 
 func (l *loop) Execute(w *finish.Worker) { l.drive(w, l.n.now) }
 

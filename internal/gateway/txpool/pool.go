@@ -29,6 +29,7 @@ import (
 	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/gateway/signers"
 	"weft.dev/weft/internal/gateway/steady"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -116,6 +117,7 @@ type Pool struct {
 	log      *predict.Log
 	fetcher  *fetch.Fetcher
 	finisher *finish.Finisher
+	signers  *signers.Checker
 	counts   Counts
 	shards   Shards // this pool is one of them
 	index    int    // among those
@@ -164,6 +166,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.finisher = finish.New(finish.Config{Name: config.Name, ChainID: config.ChainID, Seed: config.Seed, Codes: config.Cache.Codes}, clock, world)
 	p.log, p.permits = p.finisher.Log(), steady.New()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
+	p.signers = signers.New(clock, world, p.log, config.Seed)
 	p.fetcher.OnReturn = p.unpark
 	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
 	p.deadlines.due = map[time.Duration]*tick{}
@@ -208,7 +211,7 @@ func (p *Pool) Flush() time.Duration {
 	p.startRescues(now)
 	p.flushHandOvers()
 	p.askAboutCopies()
-	due = min(p.nextRelease(due), p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.finisher.Flush())
+	due = min(p.nextRelease(due), p.flushOffers(), p.flushProbes(), p.fetcher.Flush(), p.signers.Flush(), p.finisher.Flush())
 	switch {
 	case p.runnable.Len() > 0:
 		return now

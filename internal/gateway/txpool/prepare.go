@@ -13,6 +13,7 @@ import (
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/draft"
+	"weft.dev/weft/internal/gateway/signers"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -241,10 +242,13 @@ func (j *job) isForLane() bool {
 //
 // The first case that applies counts, and they come in the order of what can stand in a job's way: a group that is down, and
 // credit, since no fetch is spent on a job that has to wait; then the counts, witnesses, keys and code that its run lacked; then its
-// nonce, and those of its authorities. What is left is offered to the lane, or else submitted from here as soon as its values are fresh.
+// nonce, the check of its signers, and its authorities' nonces. What is left is offered to the lane, or else submitted from here as soon as its values are fresh.
 func (p *Pool) advancePrepared(j *job) {
 	d, s := j.prepared, &j.search
 	f := p.inspect(j)
+	if signers.NeedCheck(j.tx) { // beside its fetches
+		p.signers.Ask(&j.signers, j.client.id, j.tx)
+	}
 	j.nature.reserved = p.writesReserved(d.Run)
 	if p.judgeShape(j, &f); j.nature.skipsLane {
 		f.written, f.overtaken = 0, false
@@ -291,6 +295,10 @@ func (p *Pool) advancePrepared(j *job) {
 		p.awaitCore(j)
 	case needsNonce:
 		p.awaitProbe(j)
+	case signers.NeedCheck(j.tx) && !j.signers.IsRight():
+		p.counts.RoundTrips++
+		p.setState(j, fetching)
+		j.signers.Await(p.waker(j))
 	case p.isTooEarly(j), !forLane && !j.sender.isNext(j):
 		p.awaitNonce(j)
 	case forLane && p.doubtsAuthorities(j):

@@ -44,9 +44,17 @@ func (p *Pool) beginCheck(j *job) {
 // refuseAsked follows beginCheck. It leaves the job to forLater if more requests have come since.
 func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job)) {
 	ref := j.ref()
-	p.probes.confirmed.add(j.sender, func(err error) {
+	var conclude func(err error)
+	conclude = func(err error) {
 		switch {
 		case ref.job() == nil:
+			return
+		case j.signers.IsWrong():
+			p.wake(j)
+			return
+		case err == nil && j.sender.free == 0 && !j.signers.IsRight(): // the log may have been asked about the wrong account
+			p.signers.Ask(&j.signers, j.client.id, j.tx)
+			j.signers.Await(func() { conclude(nil) })
 			return
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):
 			p.wake(j)
@@ -63,7 +71,8 @@ func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job
 		} else {
 			p.end(j, nil)
 		}
-	})
+	}
+	p.probes.confirmed.add(j.sender, conclude)
 }
 
 // refuseUnprotected refuses a transaction that has no chain ID, unless it is a duplicate.

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -362,7 +363,7 @@ func (p *Pool) refuseAfterGap(s *sender) {
 		return
 	}
 	stalledFor := max(now-s.movedAt, s.earlierGap.Waited(s.next, now))
-	if stalledFor < backlogAge { // most gaps close by then, and cost no roll call
+	if stalledFor < backlogAge || !p.isAddressSure(s) { // most gaps close by then, and cost no roll call
 		return
 	}
 	if p.fetcher.Suspects() { // when the group returns, other gateways need time to release what has waited for it
@@ -382,6 +383,21 @@ func (p *Pool) refuseAfterGap(s *sender) {
 			p.refuse(j, &protocol.Refusal{Message: message, Gap: true, Next: s.next})
 		}
 	}
+}
+
+// ErrMisread ends a job, and promises nothing.
+var ErrMisread = errors.New("this gateway has read the transaction's signature wrongly: send it again")
+
+// isAddressSure reports whether the log or another machine has confirmed a sender's address. Otherwise it asks one, so that a misread job does not wait for long.
+func (p *Pool) isAddressSure(s *sender) bool {
+	if s.next > 0 {
+		return true
+	}
+	j := s.first()
+	if p.signers.Ask(&j.signers, j.client.id, j.tx); j.signers.IsWrong() && j.state.isWaiting() {
+		p.wake(j)
+	}
+	return j.signers.IsRight()
 }
 
 // judgeRivals compares a job with the others here that have its sender and nonce. Wallets cancel or replace a transaction by sending such a rival.

@@ -20,7 +20,18 @@ import (
 const overdueTicks = 4
 
 // ErrContradicted ends an engine, so that the next reads the log again.
-var ErrContradicted = errors.New("two runs on its copy of an entry differ from the entry's settlement")
+var ErrContradicted = errors.New("its copy of an entry gives another result than the entry's settlement, or another record than the relay's")
+
+// checkRecord reports whether a task's Result has the record and the payer that the relay has found. Otherwise it ends the engine.
+func (e *Engine) checkRecord(t *schedule.Task) bool {
+	if t.RecordSum == 0 || t.RecordSum == entry.RecordSumOf(protocol.SumOf(&t.Result.Record, t.Result.Payer, 0)) {
+		return true
+	}
+	e.env.Log.Error("an entry's record differs from the relay's", "position", t.Position)
+	e.doubts.note(t.Position, e.rereading, e.env.Network.Relays()) // the fault may be that relay's
+	e.stop(ErrContradicted)
+	return false
+}
 
 // refer has other nodes run the tasks that no settlement has matched. The lock is held.
 func (e *Engine) refer(tasks []*schedule.Task) {
@@ -45,7 +56,9 @@ func (e *Engine) takeRuling(t *schedule.Task, own remote.Run, ruling remote.Ruli
 		return
 	}
 	if isOutvoted && t.Depth == 0 {
-		prepare(new([]byte), t, o, e.env.Self.Group)
+		if prepare(new([]byte), t, o, e.env.Self.Group); !e.checkRecord(t) {
+			return
+		}
 	}
 	e.graph.Agree(t, o)
 }
@@ -54,8 +67,9 @@ func (e *Engine) takeRuling(t *schedule.Task, own remote.Run, ruling remote.Ruli
 //
 // One run loses against the ruling's two. But an agreed settlement has two as well, and the ruling's may both have had
 // this host's copy of the entry, gone bad. So the engine ends, and only further readings of the log can overrule it: see doubts.
+// Two processes of one machine never can.
 func (e *Engine) mayOverrule(note *entry.Settlement, en *entry.Entry, ruling remote.Ruling) bool {
-	if note.IsAgreed() && e.doubts.note(en.Position, e.rereading, e.env.Network.Relays()) {
+	if note.IsAgreed() && (e.doubts.note(en.Position, e.rereading, e.env.Network.Relays()) || !ruling.IsOfTwoMachines) {
 		e.stop(ErrContradicted)
 		return false
 	}
@@ -64,7 +78,7 @@ func (e *Engine) mayOverrule(note *entry.Settlement, en *entry.Entry, ruling rem
 	hadSameInputs := bytes.Equal(note.Inputs, o.Inputs) && (len(o.Inputs) > 0 || en.Exact())
 	// Whether the sender's previous attempt was void is an input too, and a settlement does not state it.
 	previousExplains := en.Previous != 0 && (note.Verdict == entry.Void) != (o.Verdict == entry.Void)
-	if !note.IsAgreed() && hadSameInputs && !previousExplains {
+	if hadSameInputs && !previousExplains {
 		e.referee.ObjectTo(note, ruling)
 	}
 	return true

@@ -356,7 +356,7 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 	}
 	var messages [largestChunk]*evm.Message
 	for left, size := fresh, firstChunk; len(left) > 0; size = min(2*size, largestChunk) {
-		entries := left[:min(size, len(left))]
+		entries, first := left[:min(size, len(left))], len(reply.Entries)-len(left)
 		left = left[len(entries):]
 		for i, en := range entries {
 			messages[i] = message(en)
@@ -365,6 +365,9 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 			for i, en := range entries {
 				tellUpTo(en.Position - 1)
 				t := e.graph.Hold(en, messages[i])
+				if t != nil {
+					t.RecordSum = reply.Records[first+i]
+				}
 				tellUpTo(en.Position)
 				settleUpTo(en.Position)
 				e.watchers.Start(e.graph, t)

@@ -93,7 +93,9 @@ func (e *Engine) runTask(x *executor, t *schedule.Task) *entry.Outcome {
 	}
 	e.addCode(outcome)
 	if t.Depth == 0 {
-		prepare(&x.scratch, t, outcome, e.env.Self.Group)
+		if prepare(&x.scratch, t, outcome, e.env.Self.Group); !e.checkRecord(t) {
+			return nil
+		}
 		e.queueOf(t).ranAt.Store(int64(loop.Now()))
 	} else {
 		e.metrics.recomputed.Inc()

@@ -24,6 +24,15 @@ type Censor struct {
 	coldSince     atomic.Pointer[time.Time]
 	// Alter, unless it is nil, may change each entry on its way.
 	Alter func(*entry.Entry)
+	// KeepsSums has that happen after the relay has summed the records. Otherwise it stands for a relay whose own copy is bad.
+	KeepsSums bool
+}
+
+// WithoutEntries returns one with Entries set. Its host can't compare its store with the log.
+func WithoutEntries() *Censor {
+	c := new(Censor)
+	c.Entries.Store(true)
+	return c
 }
 
 // WarmUpSlowly sets Settlements and Entries for 4 s: now, and whenever the host begins to follow the log.
@@ -60,7 +69,9 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 		}
 		reply, err := protocol.Follow.Call(ctx, relay.Peer, request)
 		for i := 0; err == nil && c.Alter != nil && i < len(reply.Entries); i++ {
-			c.Alter(reply.Entries[i])
+			if c.Alter(reply.Entries[i]); !c.KeepsSums {
+				reply.Records = nil
+			}
 		}
 		if err == nil && c.Settlements.Load() {
 			reply.Settled = nil

@@ -33,6 +33,8 @@ type Task struct {
 	Position entry.Position
 	Depth    int // 0 for the group's own entries; else how far recomputation has gone
 	Data     any // the caller's
+	// RecordSum is the caller's too. It is 0 unless a relay has given one.
+	RecordSum entry.RecordSum
 
 	Outcome *entry.Outcome // nil until it is agreed: see agree.go
 	// Result is what the group stores of the outcome. The caller sets it and Shared, unless the task IsAccepted.

@@ -103,7 +103,7 @@ func TestAPartSpansBlocks(t *testing.T) {
 	if n := bytes.Count(data, []byte("ancestry")); n != 2 {
 		t.Errorf("two blocks have %d ancestries", n)
 	}
-	entries, settled, err := UnpackPart(data)
+	entries, _, settled, err := UnpackPart(data)
 	clear(data)
 	if err != nil || !reflect.DeepEqual(entries, wantEntries) || !reflect.DeepEqual(settled, wantSettled) {
 		t.Fatalf("got %+v, %+v, %v", entries, settled, err)
@@ -120,7 +120,7 @@ func FuzzPacked(f *testing.F) {
 			for _, flipped := range []byte{1, 0x80, 0xff} {
 				data := bytes.Clone(whole)
 				data[at] ^= flipped
-				_, _, _ = UnpackPart(data)
+				_, _, _, _ = UnpackPart(data)
 				packed, err := ParseBatch(data)
 				if err != nil {
 					continue

@@ -92,10 +92,10 @@ func (p *Part) Compress() CompressedPart {
 }
 
 // Unpack is UnpackPart for a compressed part.
-func (c CompressedPart) Unpack() ([]*Entry, []Settlement, error) {
+func (c CompressedPart) Unpack() ([]*Entry, []RecordSum, []Settlement, error) {
 	switch {
 	case len(c) == 0:
-		return nil, nil, nil
+		return nil, nil, nil, nil
 	case c[0] == 0:
 		return UnpackPart(c[1:])
 	}
@@ -103,7 +103,7 @@ func (c CompressedPart) Unpack() ([]*Entry, []Settlement, error) {
 	defer buffers.Put(buffer)
 	data, err := packing.Decompress(*buffer, c[1:], limits.FrameBytes)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	*buffer = data
 	return UnpackPart(data)

@@ -189,7 +189,7 @@ type Settlement struct {
 	// These are the outcome's, if the gateway was told them.
 	Inputs, Outputs []byte
 
-	// Writes is a checksum of Outputs and, if Source had it, of the new code. Hosts get only this, and compare it with their own.
+	// Writes is a checksum of Outputs and, if there is no Digest and Source had it, of the new code. Hosts get only this.
 	Writes   uint64
 	Source   NodeID // the node that sent the settlement, as the sequencer stamps it; 0 if it follows from the rules alone
 	Answerer NodeID // the node that told Source the outcome; 0 if Source ran the entry itself

@@ -13,9 +13,13 @@ import (
 
 // A Summer makes the checksum by which two runs of an entry are compared. Its zero value is ready, and it is not safe for concurrent use.
 //
-// The checksum covers all of the entry that a run or a receipt depends on, every input, and the whole outcome. It leaves out the groups,
+// The checksum covers all of the entry that a run or a receipt depends on, every input, the whole outcome, and its Checksums. It leaves out the groups,
 // which a finisher does not know, and Doomed, which shows in the verdict. It guards against mistakes, not against lies. It is never 0.
-type Summer struct{ buffer []byte }
+type Summer struct {
+	// Last are the Checksums that the last sum covers. A settlement that is made of them states nothing that only one machine has computed.
+	Last   Checksums
+	buffer []byte
+}
 
 // The highest workBits of a run's checksum cover only the entry and the inputs.
 const workBits = 16
@@ -33,7 +37,7 @@ func (s *Summer) Sum(w *Work, o *Outcome) uint64 {
 	return s.sum(w, o, digest)
 }
 
-// SumByDigest is Sum for a part of an outcome that has its Digest, Inputs and Outputs. It holds only since compat.DigestWithoutGroups.
+// SumByDigest is Sum for a part of an outcome that has its receipt, Digest, Inputs and Outputs. It holds only since compat.DigestWithoutGroups.
 func (s *Summer) SumByDigest(w *Work, part *Outcome) uint64 { return s.sum(w, part, part.Digest) }
 
 func (s *Summer) sum(w *Work, o *Outcome, digest uint64) uint64 {
@@ -48,7 +52,13 @@ func (s *Summer) sum(w *Work, o *Outcome, digest uint64) uint64 {
 		b = binary.LittleEndian.AppendUint64(append(b, byte(c.Kind), packing.Flag(c.Write, 1)), uint64(c.Writer))
 	}
 	work := xxhash.Sum64(b)
-	b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b[:0], work), digest)
+	if s.Last = o.Checksums(); e.Rules.Has(compat.DigestWithoutGroups) { // a part has no code, and the digest covers that
+		s.Last.stated = s.Last.outputs
+	}
+	b = b[:0]
+	for _, sum := range [...]uint64{work, digest, s.Last.receipt, s.Last.stated} {
+		b = binary.LittleEndian.AppendUint64(b, sum)
+	}
 	s.buffer = packing.AppendBytes(packing.AppendBytes(b, o.Inputs), o.Outputs)
 	return work>>(64-workBits)<<(64-workBits) | xxhash.Sum64(s.buffer)>>workBits | 1
 }

@@ -56,9 +56,10 @@ func TestARunsChecksumCoversTheEntryTheInputsAndTheOutcome(t *testing.T) {
 func TestARunsChecksumNeedsNoGroupsAndFollowsFromTheDigest(t *testing.T) {
 	var s Summer
 	w, o := sampleRun()
+	w.Entry.Rules, o.Digest = compat.Version4, xxhash.Sum64(o.AppendDigested(nil))
 	want := s.Sum(w, o)
 	w.Entry.Groups, w.Entry.Claims[0].Group, w.Entry.Claims[0].Lead, w.Entry.Payer, o.Changes[0].Group, o.Logs[0].Group = nil, 1, 1, 1, 1, 1
-	part := &Outcome{Digest: xxhash.Sum64(o.AppendDigested(nil)), Inputs: o.Inputs, Outputs: o.Outputs}
+	part := &Outcome{Digest: o.Digest, Logs: o.Logs, Inputs: o.Inputs, Outputs: o.Outputs}
 	if whole, byDigest := s.Sum(w, o), s.SumByDigest(w, part); whole != want || byDigest != want {
 		t.Errorf("got %x and %x, want %x", whole, byDigest, want)
 	}
@@ -78,5 +79,23 @@ func TestARunsChecksumCoversItsDigest(t *testing.T) {
 	}
 	if o.Digest, o.GasUsed = o.Digest-1, 2; s.Sum(w, o) == right {
 		t.Error("a wrong outcome with the right digest leaves the checksum as it is")
+	}
+}
+
+// Given the digest, nothing else that is summed depends on the logs. So other logs stand for a wrong checksum of the right ones.
+func TestARunsChecksumCoversThoseOfItsSettlement(t *testing.T) {
+	var s Summer
+	w, o := sampleRun()
+	w.Entry.Rules = compat.Version4
+	right := s.SumByDigest(w, o)
+	settled := o.SettlementWith(s.Last, common.Address{}, 0)
+	if settled.Writes == 0 || !o.Checksums().Match(&settled) {
+		t.Errorf("%+v is not the outcome's settlement", settled)
+	}
+	if o.Code = nil; s.SumByDigest(w, o) != right || o.SettlementWith(s.Last, common.Address{}, 0).Writes != settled.Writes {
+		t.Error("a host's answer, which has no code, vouches for other writes")
+	}
+	if o.Logs = nil; s.SumByDigest(w, o) == right {
+		t.Error("a wrong checksum of the receipt leaves the run's as it is")
 	}
 }

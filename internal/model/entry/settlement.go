@@ -20,10 +20,14 @@ func NodeIDOf(name string) NodeID { return max(NodeID(xxhash.Sum64String(name)),
 // For the log, the outcome must have its receipt, because hosts and history compare that with their own.
 // The settlement also commits to as much of the writes as the outcome has.
 func (o *Outcome) Settlement(sender common.Address, nonce uint64) Settlement {
-	sums := o.Checksums()
+	return o.SettlementWith(o.Checksums(), sender, nonce)
+}
+
+// SettlementWith is Settlement for a caller that has the outcome's checksums. See Summer.Last.
+func (o *Outcome) SettlementWith(sums Checksums, sender common.Address, nonce uint64) Settlement {
 	return Settlement{
 		Position: o.Position, Sender: sender, Nonce: nonce, Verdict: o.Verdict, GasUsed: o.GasUsed,
-		Receipt: sums.receipt, Writes: sums.outputsAndCode, Inputs: o.Inputs, Outputs: o.Outputs, Answerer: o.Answerer, Digest: o.Digest,
+		Receipt: sums.receipt, Writes: sums.stated, Inputs: o.Inputs, Outputs: o.Outputs, Answerer: o.Answerer, Digest: o.Digest,
 	}
 }
 
@@ -59,6 +63,7 @@ type Checksums struct {
 	receipt uint64
 	// A host's answer has no code, and one from its disk has no outputs either. Both are 0 if there are no outputs.
 	outputs, outputsAndCode uint64
+	stated                  uint64 // the one of those that a settlement gets
 }
 
 // Checksums returns those of the outcome.
@@ -75,6 +80,7 @@ func (o *Outcome) Checksums() Checksums {
 		sum.add(code)
 	}
 	sums.outputsAndCode = sum.Sum64()
+	sums.stated = sums.outputsAndCode
 	return sums
 }
 

@@ -42,6 +42,9 @@ const (
 	SumOnly    Detail = iota
 	WithInputs        // for a caller that runs the entry itself
 	WithOutcome
+
+	// Signers is only for Rerun, and asks for no run. The Sum is of the hash, the sender and the authorities that the signed bytes give.
+	Signers
 )
 
 // A RunsReply has an element for each wanted run. Those that would take it past limits.PageBytes are RunPending.

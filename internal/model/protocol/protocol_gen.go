@@ -7675,24 +7675,28 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Addrs == nil {
+	if z.Standoff == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
+	if z.Addrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
 	if z.Forerunner == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7739,6 +7743,11 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Standoff"
+			o = append(o, 0xa8, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x6f, 0x66, 0x66)
+			o = msgp.AppendString(o, z.Standoff)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Addrs"
 			o = append(o, 0xa5, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -7838,7 +7847,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Forerunner"
 			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 			if z.Forerunner == nil {
@@ -7851,7 +7860,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -8000,6 +8009,12 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Questions", za0001)
 					return
 				}
+			}
+		case "Standoff":
+			z.Standoff, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Standoff")
+				return
 			}
 		case "Addrs":
 			var zb0003 uint32
@@ -8436,7 +8451,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0001 := range z.Questions {
 		s += z.Questions[za0001].Msgsize()
 	}
-	s += 6 + msgp.ArrayHeaderSize
+	s += 9 + msgp.StringPrefixSize + len(z.Standoff) + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0002])
 	}

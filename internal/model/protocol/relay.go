@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/binary"
+
 	"cmp"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -88,9 +90,10 @@ type FollowReply FollowFields
 
 // FollowFields are those of a FollowReply, with their generated encoding.
 type FollowFields struct {
-	// Only Part is sent. A relay cuts it from its batches, and leaves Entries and Settled empty. A caller gets those two, and no Part.
+	// Only Part is sent. A relay cuts it from its batches, and leaves the next three empty. A caller gets those, and no Part.
 	Part    entry.CompressedPart
 	Entries []*entry.Entry     `msg:"-"`
+	Records []entry.RecordSum  `msg:"-"` // one for each of Entries
 	Settled []entry.Settlement `msg:"-"` // of Unsettled and Entries, without their Outputs
 
 	Watermark  entry.Position    // never below After; below Last if the reply was full
@@ -112,7 +115,7 @@ type FollowFields struct {
 func (r *FollowReply) Msgsize() int {
 	size := (*FollowFields)(r).Msgsize()
 	for _, e := range r.Entries {
-		size += e.Msgsize()
+		size += e.Msgsize() + binary.MaxVarintLen32
 	}
 	for i := range r.Settled {
 		size += r.Settled[i].Msgsize()
@@ -125,8 +128,12 @@ func (r *FollowReply) MarshalMsg(b []byte) ([]byte, error) {
 	fields := FollowFields(*r)
 	if len(r.Entries)+len(r.Settled) > 0 {
 		var part entry.Part
-		for _, e := range r.Entries {
-			part.AddEntry(e.PackAlone(), 0)
+		for i, e := range r.Entries {
+			if i < len(r.Records) {
+				part.AddSummed(e.PackAlone(), 0, r.Records[i])
+			} else {
+				part.AddEntry(e.PackAlone(), 0)
+			}
 		}
 		for i := range r.Settled {
 			part.AddSettlement(r.Settled[i].AppendPacked(nil), true)
@@ -139,7 +146,7 @@ func (r *FollowReply) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *FollowReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
 	if rest, err = (*FollowFields)(r).UnmarshalMsg(b); err == nil {
-		r.Entries, r.Settled, err = r.Part.Unpack()
+		r.Entries, r.Records, r.Settled, err = r.Part.Unpack()
 		r.Part = nil
 	}
 	return rest, err

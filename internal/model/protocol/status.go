@@ -48,6 +48,7 @@ type HealthReply struct {
 	DiskWarning          bool // it is fuller than the cluster file allows
 
 	Questions []Question `msg:",omitempty"` // that wait for the operator
+	Standoff  string     `msg:",omitempty"` // which nodes differ, if it waits for a third machine to decide
 
 	// Addrs are those on which it listens, which its own cluster file names.
 	Addrs []string `msg:",omitempty"`

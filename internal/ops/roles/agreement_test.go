@@ -26,11 +26,16 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
 
-// runWrongly is a node whose EVM gives a wrong CHAINID.
-func runWrongly(ctx context.Context, env *node.Env) error {
-	env.Cluster = new(*env.Cluster)
-	env.Cluster.ChainID++
-	return roles.Run(ctx, env)
+// startWrongly starts a node whose EVM gives a wrong CHAINID. It gets a cluster file of its own, and has joined by the time that changes.
+func startWrongly(c *nodetest.Cluster, name string) *node.Env {
+	shared := c.File
+	c.File = new(*shared)
+	defer func() { c.File = shared }()
+	return c.Start(name, func(ctx context.Context, env *node.Env) error {
+		env.Cluster.ChainID++
+		defer func() { env.Cluster.ChainID-- }() // or it could not open its folder again
+		return roles.Run(ctx, env)
+	})
 }
 
 // Bug 177. The contract adds CHAINID to a sum, and logs that. So each call builds on the one before it.
@@ -65,7 +70,7 @@ func callPastAWrongNode(t *testing.T, wrong string, forerunnersDown bool) {
 		defer c.Stop(n.Name)
 		switch {
 		case n.Name == wrong:
-			envs = append(envs, c.Start(n.Name, runWrongly))
+			envs = append(envs, startWrongly(c, n.Name))
 		case n.Role != cluster.Forerunner || !forerunnersDown:
 			envs = append(envs, c.Start(n.Name, roles.Run))
 		}
@@ -133,7 +138,7 @@ func TestAHistoryNodeThatRunsWronglyGivesNoHostAWrongValue(t *testing.T) {
 	}
 	stored()
 	c.Stop("history-0")
-	c.Start("history-0", runWrongly)
+	startWrongly(c, "history-0")
 	if got := stored(); got != cluster.DevChainID {
 		t.Errorf("history gives a host the value %d", got)
 	}

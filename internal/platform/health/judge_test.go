@@ -114,3 +114,14 @@ func TestASlowNodeIsNamed(t *testing.T) {
 		t.Errorf("the problems are %v", problems)
 	}
 }
+
+func TestMachinesThatDifferAreShown(t *testing.T) {
+	s := &survey{
+		activity: new(protocol.ActivityReply), members: []*peers.Member{{Node: cluster.Node{Name: "gateway-0", Role: cluster.Gateway}}},
+		replies: map[string]*protocol.HealthReply{"gateway-0": {Standoff: "gateway-0 and relay-1 differ at position 7"}},
+	}
+	var text strings.Builder
+	if s.report().Print(&text, 4); !strings.Contains(text.String(), "!! gateway-0 waits for a third machine, because gateway-0 and relay-1 differ at position 7") {
+		t.Errorf("got\n%s", &text)
+	}
+}

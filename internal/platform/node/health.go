@@ -26,6 +26,27 @@ func (e *Env) SetProgress(done float64) {
 	e.progress = done
 }
 
+type standoff struct {
+	what  string
+	until time.Time
+}
+
+// NoteStandoff says that work here waits for a third machine, because two differ. That holds for a while, unless it is said again.
+func (e *Env) NoteStandoff(what string, holdsFor time.Duration) {
+	if e.Standoff() == "" {
+		e.Log.Error("two machines differ, and wait for a third", "what", what)
+	}
+	e.standoff.Store(&standoff{what, time.Now().Add(holdsFor)})
+}
+
+// Standoff returns what NoteStandoff has said, while that holds.
+func (e *Env) Standoff() string {
+	if s := e.standoff.Load(); s != nil && time.Now().Before(s.until) {
+		return s.what
+	}
+	return ""
+}
+
 func serveHealth(env *Env, server *rpc.Server, started time.Time) {
 	protocol.Health.Handle(server, func(context.Context, *protocol.None) (*protocol.HealthReply, error) {
 		memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
@@ -33,6 +54,7 @@ func serveHealth(env *Env, server *rpc.Server, started time.Time) {
 		reply := &protocol.HealthReply{
 			NotReady:    env.NotReady(),
 			Questions:   env.Questions(),
+			Standoff:    env.Standoff(),
 			Addrs:       env.Self.Addrs(),
 			Release:     release.Version(),
 			Rules:       compat.Rules.Span,

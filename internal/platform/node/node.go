@@ -59,6 +59,7 @@ type Env struct {
 	trouble    atomic.Pointer[error] // overrides state
 	draining   atomic.Bool           // overrides trouble and state
 	state      atomic.Pointer[string]
+	standoff   atomic.Pointer[standoff]
 	conditions atomic.Pointer[[]func() string]
 	mu         sync.Mutex
 	progress   float64

@@ -43,6 +43,8 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 		})
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_questions", Help: "Questions that wait for the operator's answer."},
 		func() float64 { return float64(len(env.Questions())) })
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_awaits_third_machine", Help: "1 while work waits because two machines' results differ, and no third decides."},
+		func() float64 { return float64(min(len(env.Standoff()), 1)) })
 	env.Metrics.NewGauge(prometheus.GaugeOpts{Name: "weft_node_newest_rules", Help: "The newest version of the log's rules that the binary knows."}).Set(float64(compat.Rules.Newest))
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_wire_connections", Help: "Connections from other nodes."},
 		func() float64 { return float64(env.Server.Connections()) })

@@ -32,6 +32,6 @@ func (v *View) Follow(g entry.Group, after entry.Position) ([]*entry.Entry, entr
 	if err != nil {
 		return nil, 0, err
 	}
-	entries, _, err := entry.UnpackPart(part.Data)
+	entries, _, _, err := entry.UnpackPart(part.Data)
 	return entries, watermark, err
 }
