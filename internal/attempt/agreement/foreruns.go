@@ -35,7 +35,7 @@ func (p *Panel) Open(c *Case) (expected int) {
 }
 
 func (p *Panel) runsAhead(l *link, now time.Duration) bool {
-	return l.isUp() && !l.isBehind && l.lag(now) <= p.caller.Patience()+protocol.RunsPatience
+	return l.isUp() && !l.isBehind(now) && l.lag(now) <= p.caller.Patience()+protocol.RunsPatience
 }
 
 func (l *link) mayBeProbed(now time.Duration) bool {
@@ -53,10 +53,10 @@ func (p *Panel) HasForerunners() bool {
 	return count >= 2
 }
 
-// Probe asks the forerunners that are behind about an entry that has no case here, unless they are being asked anyway.
+// Probe asks the forerunners that have been late about an entry that has no case here, unless they are being asked anyway.
 func (p *Panel) Probe(position entry.Position) {
 	for _, l := range p.forerunners {
-		if l.isBehind && l.mayBeProbed(p.clock.Now()) {
+		if l.behindAt != 0 && l.mayBeProbed(p.clock.Now()) {
 			l.want(&Case{Position: position, isVoided: true}, protocol.SumOnly)
 		}
 	}
@@ -106,7 +106,7 @@ func (p *Panel) expire() time.Duration {
 			return due
 		}
 		for _, l := range first.expected {
-			l.isBehind = true
+			l.noteLate(p.clock.Now())
 		}
 		p.giveUp(first.Case)
 	}
@@ -138,9 +138,9 @@ func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Cas
 			reply = &protocol.RunsReply{Runs: slices.Repeat([]protocol.Forerun{{State: protocol.RunSkipped}}, len(cases))}
 		}
 		if isPrompt := now-sent.sentAt <= p.caller.Patience(); !isPrompt {
-			l.isBehind = true
+			l.noteLate(now)
 		} else if slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }) {
-			l.isBehind = false
+			l.behindAt = 0
 		}
 		for i, c := range cases {
 			p.takeForerun(c, l, wanted[i].Detail, &reply.Runs[i])

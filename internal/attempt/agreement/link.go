@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"cmp"
 	"time"
 
 	"weft.dev/weft/internal/attempt/rerun"
@@ -14,6 +15,9 @@ const (
 	longestPause = time.Second
 	// A node whose run was wrong is not asked for shunFor. By then it is in quarantine, unless it is spared.
 	shunFor = 10 * time.Second
+	// A forerunner is behind once it has only been late for behindAfter. To do without it costs reruns, and sends steady calls to the lane, and
+	// lateness often comes of a want of cores. So this outlasts a pause of either node, and the few trips in which pools slow down an overloaded chain.
+	behindAfter = 250 * time.Millisecond
 )
 
 // A node runs light and heavy reruns on different cores, so each weight has its own line and its own window.
@@ -48,7 +52,7 @@ type link struct {
 	pause, probeAt time.Duration
 
 	// These are a forerunner's.
-	isBehind bool // its last answer was late
+	behindAt time.Duration // 0 unless it has been late, and given no prompt answer since
 	wanted   []protocol.WantedRun
 	wanting  []*Case // for each of those
 }
@@ -61,6 +65,10 @@ type call struct {
 }
 
 func (l *link) isUp() bool { return l.pause == 0 && !l.isSilent }
+
+func (l *link) isBehind(now time.Duration) bool { return l.behindAt != 0 && now >= l.behindAt }
+
+func (l *link) noteLate(now time.Duration) { l.behindAt = cmp.Or(l.behindAt, now+behindAfter) }
 
 // lag returns how long its oldest unanswered request has taken.
 func (l *link) lag(now time.Duration) time.Duration {

@@ -207,7 +207,7 @@ func (p *Pool) noteVoid(j *job, position entry.Position) {
 	if position > j.replaces {
 		j.exposure, j.replaces, j.nature.hot = saved, position, true
 		j.nature.setbacks++
-		j.nature.skipsLane, j.nature.isPaced = false, false
+		j.nature.isSteady, j.nature.skipsLane, j.nature.isPaced = false, false, false
 		bytes := attemptBytes + len(j.tx.Raw)
 		j.client.void, j.voidBytes = j.client.void+bytes-j.voidBytes, bytes
 	}

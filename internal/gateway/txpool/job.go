@@ -118,7 +118,8 @@ type nature struct {
 	hot         bool          // it has used a hot or contended key, or been void
 	flow        uint64        // names the hot keys that it uses, once it is known to need credit
 	shape       uint64        // of its last run, or 0 if it may not skip the lane whatever that is
-	skipsLane   bool          // a permit covers that shape, and nothing else takes it to the lane
+	isSteady    bool          // a permit covers that shape, and only its sender's chain could take it to the lane
+	skipsLane   bool          // and that does not
 	isPaced     bool          // and it has hot keys, so its credit is of a chainQueue
 	isSample    bool          // it goes to the lane so that its permit is renewed
 	coreFlow    uint64        // see streak

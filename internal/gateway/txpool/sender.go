@@ -22,6 +22,8 @@ const (
 	nonceEvery = 30 * time.Millisecond
 	// So many more than that are still no reason to use a lane that is overloaded.
 	shortChain = 8
+	// A steady call waits at its gateway for up to steadyChain earlier nonces.
+	steadyChain = 4
 	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
 	// Its half-life is reachLife times the log's Overdue, which outlasts a nonce's way through the lane and the log, and back.
 	// It should be no wider than that: the further ahead of its turn a job is run, the fewer of its keys are found.
@@ -174,16 +176,23 @@ func (s *sender) holdsUp(j *job) bool {
 //
 // Behind an overloaded lane nearly every sender has several jobs waiting. If all went there, the lane would carry fewer
 // of those that need it. So they then go one at a time, unless they have come faster than that could take them.
+// Steady calls always do, unless they are far from their turn: the slower the network, the more of them overlap.
 func (s *sender) isChained(j *job) bool {
 	if j.client.overloadsLane() {
-		first, last := s.first(), s.jobs.All()[s.jobs.Len()-1]
-		return last.tx.Nonce-first.tx.Nonce > uint64((last.rank-first.rank).Abs()/nonceEvery+shortChain)
+		return s.outrunsLog()
+	} else if j.nature.isSteady {
+		return s.outrunsLog() || !s.isNext(j) && s.known && j.tx.Nonce > s.next+steadyChain
 	}
 	if s.fast && s.jobs.Len() > 1 {
 		return true
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
 	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.jobs.Last(s.next, j.tx.Nonce), isAtLane))
+}
+
+func (s *sender) outrunsLog() bool {
+	first, last := s.first(), s.jobs.All()[s.jobs.Len()-1]
+	return last.tx.Nonce-first.tx.Nonce > uint64((last.rank-first.rank).Abs()/nonceEvery+shortChain)
 }
 
 // mayStayHere reports whether the gateway's own lane can predict a job that is for a lane. That is so if only its sender's chain

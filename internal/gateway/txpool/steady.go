@@ -35,17 +35,18 @@ func (p *Pool) judgeShape(j *job, f *findings) {
 	if n.shape = j.prepared.Shape; !isPlain {
 		n.shape = 0
 	}
-	n.skipsLane = n.shape != 0 && !n.isSample && !n.reserved && p.permits.Has(n.shape, now) && !j.sender.isChained(j) && p.finisher.HasForerunners()
+	n.isSteady = n.shape != 0 && !n.isSample && !n.reserved && p.permits.Has(n.shape, now) && p.finisher.HasForerunners()
+	n.skipsLane = n.isSteady && !j.sender.isChained(j)
 	n.isPaced = n.skipsLane && f.hot != 0
 }
 
 // becomesSample reports true, and has a job go to the lane after all, if a sample is due and it is the job's turn.
 func (p *Pool) becomesSample(j *job, f *findings) bool {
-	n, isReady := &j.nature, len(f.fetches) == 0 && f.astrayAt < 0
+	n, isReady := &j.nature, len(f.fetches) == 0 && f.astrayAt < 0 && j.sender.isNext(j)
 	if !n.isPaced || !isReady || !p.takeCredit(j) || !p.permits.TakeSample(n.shape, p.clock.Now()) {
 		return false
 	}
-	n.isSample, n.skipsLane, n.isPaced = true, false, false
+	n.isSample, n.isSteady, n.skipsLane, n.isPaced = true, false, false, false
 	return true
 }
 

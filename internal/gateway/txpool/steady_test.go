@@ -267,6 +267,55 @@ func TestSteadyCallsGoToTheLaneOnlyWhileForerunnersAreAway(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+func TestAPauseOfTheForerunnersSendsNoSteadyCallToTheLane(t *testing.T) {
+	n := startSteady(t, counting())
+	before := n.counts().Offers
+	var all []*submission
+	for range 5 {
+		for _, lasts := range []time.Duration{45 * ms, 155 * ms} {
+			for _, f := range n.forerunners {
+				f.paused = !f.paused
+			}
+			all = append(all, n.load("client", 2000, lasts, nearPool, inTurn)...)
+		}
+	}
+	longestOf(all)
+	atMost(n, "offers", n.counts().Offers-before, uint64(len(all)/50))
+	n.isLeftEmpty()
+}
+
+// Each sender's calls come in threes, faster than the log can place them one by one.
+func TestASendersSteadyCallsGoToTheLaneOnlyIfTheyAreMany(t *testing.T) {
+	for name, gatewayOf := range map[string]func(int) int{"at one gateway": firstGateway, "at both": inTurn} {
+		t.Run(name, func(t *testing.T) {
+			n := startSteady(t, counting())
+			send := func(a account, calls int) (all []*submission) {
+				for nonce := range calls {
+					all = append(all, n.gateways[gatewayOf(nonce)].take(a.call(uint64(nonce), nearPool, nil)))
+				}
+				return all
+			}
+			before := n.counts().Offers
+			for range 50 {
+				atMost(n, "the longest wait of three", longestOf(send(n.newAccount(), 3)), promptly)
+			}
+			atMost(n, "offers", n.counts().Offers-before, 15)
+			atMost(n, "the longest wait of many", longestOf(send(n.newAccount(), 200)), 2*promptly)
+			atMost(n, "voids", n.voids(), 0)
+			n.isLeftEmpty()
+		})
+	}
+}
+
+func TestALaneThatHasRestartedIsNotSentTheSteadyCalls(t *testing.T) {
+	n := startSteady(t, counting())
+	n.lane.restartWith(0)
+	before := n.counts().Offers
+	longestOf(n.load("client", 2000, 500*ms, nearPool, inTurn))
+	atMost(n, "offers", n.counts().Offers-before, 25)
+	n.isLeftEmpty()
+}
+
 // A forerunner can run about 3,800 of the calls a second.
 func TestAnOverloadedPoolQueuesOutsideTheLogAndGivesClientsEqualShares(t *testing.T) {
 	for name, gatewayOf := range map[string]func(client, call int) int{

@@ -139,7 +139,7 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 	g, now := l.gateway(gatewayName), l.clock.Now()
 	for _, offer := range offers {
 		l.Counts.Offers++
-		l.shapes.noteVoids(offer)
+		l.shapes.noteSkips(offer, now)
 		s := l.senderOf(offer)
 		if twin := s.at(offer.Tx.Nonce); twin != nil {
 			l.takeTwin(twin, g, offer)

@@ -37,20 +37,37 @@ type shape struct {
 	owed     int           // predictions that must fit before it is steady
 	cost     time.Duration // of its runs, on average
 	usedAt   time.Duration
-	isSteady bool // it is in shapes.steady
+	isSteady bool
 }
 
 type shapes struct {
 	byID    map[uint64]*shape
-	steady  sync.Map // has the IDs as its keys, for Decode
+	steady  sync.Map // has each one's isSteady by its ID, for Decode
 	penalty int
 	sweptAt time.Duration
 }
 
 // judgeSteady reports whether calls like an offer may skip the lane, and credits their contracts. Any goroutine may call it.
 func (l *Lane) judgeSteady(o *Offer) bool {
-	_, isSteady := l.shapes.steady.Load(o.Run.Shape)
+	isSteady := o.hasPermit()
+	if own, isKnown := l.shapes.steady.Load(o.Run.Shape); isKnown {
+		isSteady = own.(bool)
+	}
 	return isSteady && l.steering.letsPass(o.Keys, 1+int64(o.Skips.Calls))
+}
+
+// hasPermit reports whether calls like an offer have been skipping a lane, with no void. A lane that does not know their shape takes that
+// as the word of the last. Otherwise it would be sent all those calls whenever it has just restarted, or taken over their family.
+func (o *Offer) hasPermit() bool { return o.Skips.Calls > 0 && o.Skips.Voids == 0 }
+
+// add returns a new shape, or nil if there is no room for it.
+func (all *shapes) add(id uint64, s shape) *shape {
+	if len(all.byID) >= mostShapes {
+		return nil
+	}
+	all.byID[id] = &s
+	all.steady.Store(id, s.isSteady)
+	return &s
 }
 
 func (all *shapes) isSteady(id uint64) bool { return all.byID[id] != nil && all.byID[id].isSteady }
@@ -103,12 +120,11 @@ func (l *Lane) notePrediction(j *job, p *prediction) {
 	}
 	all := &l.shapes
 	s := all.byID[j.Run.Shape]
-	switch {
-	case p.fit == notCompared, s == nil && len(all.byID) >= mostShapes:
+	if p.fit != notCompared && s == nil {
+		s = all.add(j.Run.Shape, shape{owed: all.penalty / newShapeShare, cost: j.cost})
+	}
+	if p.fit == notCompared || s == nil {
 		return
-	case s == nil:
-		s = &shape{owed: all.penalty / newShapeShare, cost: j.cost}
-		all.byID[j.Run.Shape] = s
 	}
 	s.usedAt = l.clock.Now()
 	s.noteCost(j.cost)
@@ -127,9 +143,12 @@ func (l *Lane) notePrediction(j *job, p *prediction) {
 
 func (s *shape) noteCost(cost time.Duration) { s.cost += (cost - s.cost) / 32 }
 
-// noteVoids takes those that an offer tells of.
-func (all *shapes) noteVoids(o *Offer) {
-	if s := all.byID[o.Run.Shape]; o.Skips.Voids > 0 && s != nil {
+// noteSkips takes what an offer tells of the calls that have skipped the lane.
+func (all *shapes) noteSkips(o *Offer, now time.Duration) {
+	switch s := all.byID[o.Run.Shape]; {
+	case s == nil && o.hasPermit():
+		all.add(o.Run.Shape, shape{usedAt: now, isSteady: true})
+	case s != nil && o.Skips.Voids > 0:
 		all.settle(o.Run.Shape, s, int(min(o.Skips.Voids, mostMisses))*all.penalty)
 	}
 }
@@ -138,11 +157,8 @@ func (all *shapes) noteVoids(o *Offer) {
 func (all *shapes) settle(id uint64, s *shape, more int) {
 	s.owed = min(max(s.owed+more, 0), mostMisses*all.penalty)
 	isSteady := s.owed == 0 && s.cost <= mostSteadyCost
-	switch {
-	case isSteady && !s.isSteady:
-		all.steady.Store(id, nil)
-	case !isSteady && s.isSteady:
-		all.steady.Delete(id)
+	if isSteady != s.isSteady {
+		all.steady.Store(id, isSteady)
 	}
 	s.isSteady = isSteady
 }
@@ -157,7 +173,7 @@ func (l *Lane) sweepShapes() {
 	l.steering.sweep()
 	maps.DeleteFunc(all.byID, func(id uint64, s *shape) bool {
 		isOld := now-s.usedAt > shapeLife
-		if isOld && s.isSteady {
+		if isOld {
 			all.steady.Delete(id)
 		}
 		return isOld
