@@ -157,6 +157,8 @@ func (l dividing) Loops() []protocol.LoopReport { return l.node.Loops() }
 
 func (l dividing) Propose(d *protocol.Division) { l.finisher.Propose(d) }
 
+func (l dividing) HasForerunners() bool { return l.finisher.HasForerunners() }
+
 func (l dividing) Send(lane string, census *protocol.Census) {
 	if m := l.env.Network.Member(lane); m != nil {
 		protocol.ReportCensus.Notify(m.Peer, census)

@@ -172,6 +172,8 @@ func start(ctx context.Context, l *load) *stage {
 
 func (s *stage) Loops() []protocol.LoopReport { return s.node.Loops() }
 
+func (s *stage) HasForerunners() bool { return s.finisher.HasForerunners() }
+
 func (s *stage) Propose(d *protocol.Division) { s.finisher.Propose(d) }
 
 func (s *stage) Send(string, *protocol.Census) { panic("this benchmark has one lane") }

@@ -68,6 +68,8 @@ func (l *lane) flushFinisher() time.Duration {
 
 func (l *lane) Loops() []protocol.LoopReport { return l.joined.Loops() }
 
+func (l *lane) HasForerunners() bool { return l.finisher.HasForerunners() }
+
 func (l *lane) Propose(d *protocol.Division) {
 	if d.IsMoving() {
 		l.w.mark("lane proposes a move", l, d.Shares)

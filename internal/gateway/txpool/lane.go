@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/gateway/steady"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
@@ -54,6 +55,7 @@ type laneLink struct {
 	sent       step.FIFO[sentOffer] // oldest first; some have been reported on
 	unanswered step.FIFO[*call]
 	sentAt     time.Duration
+	elsewhere  steady.Writes // for its next offer
 
 	failingSince, bypassUntil time.Duration // 0 unless it is so
 
@@ -119,6 +121,11 @@ func (p *Pool) offer(j *job) {
 	p.lanes.lastTicket = protocol.NextTicket(p.lanes.lastTicket)
 	p.lanes.addOffer(j, o, p.lanes.lastTicket)
 	p.setState(j, atLane)
+	for _, l := range p.lanes.links {
+		if l != j.link {
+			l.elsewhere.Add(o.Keys, o.Skips.Calls)
+		}
+	}
 }
 
 // addOffer gives an offer a new ticket, so that no report on an earlier one counts.
@@ -221,6 +228,7 @@ func (p *Pool) sendOffers(l *laneLink) {
 		return
 	}
 	p.counts.Offers += uint64(len(request.Offers))
+	request.Offers[0].Elsewhere, l.elsewhere = l.elsewhere, nil
 	c := &call{sentAt: now}
 	l.unanswered.Push(c)
 	l.sentAt = now

@@ -625,6 +625,8 @@ func (l *lane) flushFinisher() time.Duration {
 
 func (l *lane) Loops() []protocol.LoopReport { return l.loops.Loops() }
 
+func (l *lane) HasForerunners() bool { return l.finisher.HasForerunners() }
+
 func (l *lane) Propose(d *protocol.Division) { l.finisher.Propose(d) }
 
 func (l *lane) Send(name string, census *protocol.Census) {

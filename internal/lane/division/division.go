@@ -30,6 +30,8 @@ type World interface {
 	Send(lane string, census *protocol.Census)
 	// Propose gives the sequencers a division.
 	Propose(*protocol.Division)
+	// HasForerunners reports whether an entry gets its inputs from other nodes' entries without their settlements.
+	HasForerunners() bool
 }
 
 // A Config describes one lane node.
@@ -94,7 +96,7 @@ func (m *Member) Flush(named protocol.Lane, d *protocol.Division) time.Duration 
 		return now + every
 	}
 	m.planner.hear(census, now)
-	if proposed := m.planner.next(d, now); proposed != nil {
+	if proposed := m.planner.next(d, m.world.HasForerunners(), now); proposed != nil {
 		for _, share := range proposed.Shares {
 			if share.IsMoving {
 				m.Moves++

@@ -20,6 +20,8 @@ type network struct {
 	division *protocol.Division
 	senders  uint16
 	moves    int
+
+	lacksForerunners bool
 }
 
 var named = protocol.Lane{Node: "lane-0", Term: 1}
@@ -51,6 +53,8 @@ func (d *testNode) Loops() []protocol.LoopReport {
 }
 
 func (d *testNode) Send(_ string, census *protocol.Census) { d.n.nodes[0].Hear(census) }
+
+func (d *testNode) HasForerunners() bool { return !d.n.lacksForerunners }
 
 func (d *testNode) Propose(proposed *protocol.Division) {
 	if proposed.IsMoving() {
@@ -135,6 +139,33 @@ func TestOnlyCallsThatDoNotMeetAreDivided(t *testing.T) {
 				t.Errorf("%s: divided is %v", name, isDivided)
 			}
 		})
+	}
+}
+
+func TestCallsThatShareALooseContractHaveOneNodeWhileForerunnersAreAway(t *testing.T) {
+	for _, shareLoose := range []bool{false, true} {
+		n := start(2, 1)
+		n.nodes[0].loose[9] = shareLoose
+		traffic := func(int) {
+			for family := range byte(2) {
+				if shareLoose {
+					n.call(0, protocol.Family(1+family), 1+family, 9)
+				} else {
+					n.call(0, protocol.Family(1+family), 1+family)
+				}
+			}
+		}
+		n.nodes[1].loose = n.nodes[0].loose
+		for _, step := range []struct {
+			lacksForerunners bool
+			plans            int
+		}{{false, 8}, {true, 4}, {false, 20}} {
+			n.lacksForerunners = step.lacksForerunners
+			n.run(step.plans, traffic)
+			if areApart := n.areApart(1, 2); areApart == (shareLoose && step.lacksForerunners) {
+				t.Errorf("with a loose contract: %v, and %+v, apart is %v", shareLoose, step, areApart)
+			}
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	longestMove = 200 * time.Millisecond
 	// A node is given no further share if it has sent no census for silentAfter.
 	silentAfter = 3 * planEvery
+	// One node takes all calls once forerunners have been away for gatherAfter, if any contract is loose.
+	gatherAfter = 2 * planEvery
 )
 
 // A planner proposes divisions, during one term of the named lane. It takes each family's seat from the
@@ -34,6 +36,8 @@ type planner struct {
 	heard     []*protocol.Census // since the last step: all of each node's, joined
 	plannedAt time.Duration
 	move      move
+	// forerunnersAt is when forerunners last kept up.
+	forerunnersAt time.Duration
 }
 
 // A node is what a lane node's censuses have said.
@@ -68,7 +72,7 @@ type move struct {
 }
 
 func newPlanner(named protocol.Lane, restless bool, now time.Duration) *planner {
-	return &planner{named: named, restless: restless, families: newFamilies(), nodes: map[string]*node{}, plannedAt: now}
+	return &planner{named: named, restless: restless, families: newFamilies(), nodes: map[string]*node{}, plannedAt: now, forerunnersAt: now}
 }
 
 func (p *planner) hear(census *protocol.Census, now time.Duration) {
@@ -96,7 +100,10 @@ func (p *planner) hasCalls() bool {
 }
 
 // next returns the division to propose, or nil.
-func (p *planner) next(d *protocol.Division, now time.Duration) *protocol.Division {
+func (p *planner) next(d *protocol.Division, hasForerunners bool, now time.Duration) *protocol.Division {
+	if hasForerunners {
+		p.forerunnersAt = now
+	}
 	p.families.hear(p.heard)
 	p.heard = nil
 	var shares []protocol.LaneShare
@@ -156,7 +163,12 @@ func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.LaneS
 			nodes = append(nodes, place{seat: protocol.Seat{Node: name}, isWholeNode: true, isPressed: n.offers.plans >= plansToMove})
 		}
 	}
-	p.relieve(nodes, clans)
+	// Calls in different nodes still meet on loose keys. Without forerunners each such link waits for a settlement, and their chains never end.
+	if len(p.families.loose) > 0 && now-p.forerunnersAt >= gatherAfter {
+		p.gather(clans)
+	} else {
+		p.relieve(nodes, clans)
+	}
 	for _, whole := range nodes {
 		n := p.nodes[whole.seat.Node]
 		loops := make([]place, n.count)
@@ -191,6 +203,15 @@ func (c *clan) home() protocol.Seat { return c.families[0].share.Seat }
 func (c *clan) seat(to protocol.Seat) {
 	for _, f := range c.families {
 		f.share.Seat = to
+	}
+}
+
+// gather brings all clans to the named node. They may leave again as soon as it ends.
+func (p *planner) gather(clans []*clan) {
+	for _, c := range clans {
+		if c.families[0].staysUntil = 0; c.home().Node != p.named.Node {
+			c.seat(protocol.Seat{Node: p.named.Node})
+		}
 	}
 }
 

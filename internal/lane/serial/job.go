@@ -59,6 +59,9 @@ func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
 	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
 	o := &Offer{Offered: *offered, Tx: tx, family: protocol.FamilyOf(tx.Data)}
 	o.Verified, o.hasHelp = nil, len(offered.Verified) > 0
+	for _, writes := range o.Elsewhere {
+		l.steering.credit(writes.Contract, int64(writes.Calls))
+	}
 	o.isSteady = l.judgeSteady(o)
 	if n := len(o.Keys) + spareClaims; n <= keptUses { // a larger offer may wait long, and should take little meanwhile
 		o.memory = runMemory{make([]evm.Access, 0, n), make(entry.Claims, n), make([]common.Hash, n)}

@@ -29,7 +29,7 @@ const (
 // The map hears of the writes that skip the lane only once they are settled. So a call that writes a steering contract is predicted, even if its own
 // shape is steady. A contract that steady calls often write, and that has done little harm, is loose: the chain does not follow its values.
 //
-// Each contract has an account. A steady call that writes it earns one, and any sign that it has steered is paid for. It counts as
+// Each contract has an account. A steady call that writes it earns one, whichever lane has that call's family, and any sign that it has steered is paid for. It counts as
 // steering while it is in debt. So a busy token is not condemned for having stood by at a few voids.
 //
 // It is safe for concurrent use.
@@ -80,11 +80,15 @@ func (s *steering) letsPass(claims entry.Claims, calls int64) bool {
 			continue
 		}
 		written = append(written, c.Address)
-		if a := s.open(c.Address); a != nil && a.credit.Load() < mostMisses*s.penalty && a.credit.Add(min(calls, s.penalty)) <= 0 {
-			passes = false
-		}
+		passes = s.credit(c.Address, calls) && passes
 	}
 	return passes
+}
+
+// credit takes so many steady calls that write a contract, and reports whether that is out of debt.
+func (s *steering) credit(contract common.Address, calls int64) bool {
+	a := s.open(contract)
+	return a == nil || a.credit.Load() >= mostMisses*s.penalty || a.credit.Add(min(calls, s.penalty)) > 0
 }
 
 func (s *steering) isLoose(contract common.Address) bool {

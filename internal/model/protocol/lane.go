@@ -12,7 +12,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple OfferRequest Offered RunSummary Skips ReportRequest Taken Finished Returned CodeRef Addition
+//msgp:tuple OfferRequest Offered RunSummary Skips SteadyWrites ReportRequest Taken Finished Returned CodeRef Addition
 
 var (
 	// Offer gives a lane transactions to predict. It is answered at once. After an error they may yet run.
@@ -36,6 +36,8 @@ type Offered struct {
 	Keys   entry.Claims // in the order in which the gateway's run used them
 	Run    RunSummary
 	Skips  Skips // of its shape, since the pool's last such offer
+	// Elsewhere has the Skips that the pool has told other lanes of since its last offer to this one.
+	Elsewhere []SteadyWrites
 
 	Delegations entry.Delegations // as that run assumed
 	Verified    []byte            // the signatures and proofs that the run has checked: see evm.Remember
@@ -75,6 +77,12 @@ type RunSummary struct {
 
 // Skips counts the calls on hot keys that a pool has submitted without the lane, and its attempts of their shape that were void.
 type Skips struct{ Calls, Voids uint32 }
+
+// SteadyWrites counts the calls that have written a contract without the lane.
+type SteadyWrites struct {
+	Contract common.Address
+	Calls    uint32
+}
 
 // Fingerprint returns a byte that usually differs between two values.
 func Fingerprint(value *common.Hash) byte { return byte(xxhash.Sum64(value[:])) }

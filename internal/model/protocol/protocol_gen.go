@@ -12355,6 +12355,13 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Skips.Calls)
 	o = msgp.AppendUint32(o, z.Skips.Voids)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0003 := range z.Elsewhere {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, (z.Elsewhere[za0003].Contract)[:])
+		o = msgp.AppendUint32(o, z.Elsewhere[za0003].Calls)
+	}
 	o, err = z.Delegations.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Delegations")
@@ -12456,6 +12463,39 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Skips", "Voids")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
+	if cap(z.Elsewhere) >= int(zb0003) {
+		z.Elsewhere = (z.Elsewhere)[:zb0003]
+	} else {
+		z.Elsewhere = make([]SteadyWrites, zb0003)
+	}
+	for za0003 := range z.Elsewhere {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0003)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Elsewhere[za0003].Contract)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0003, "Contract")
+			return
+		}
+		z.Elsewhere[za0003].Calls, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0003, "Calls")
+			return
+		}
+	}
 	bts, err = z.Delegations.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Delegations")
@@ -12502,13 +12542,13 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Replaces")
 			return
 		}
-		z.Replaces = entry.Position(zb0003)
+		z.Replaces = entry.Position(zb0005)
 	}
 	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -12540,14 +12580,14 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Admitted == nil {
 			z.Admitted = new(Addition)
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Admitted")
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 			return
 		}
 		z.Admitted.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -12577,7 +12617,7 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (16 + (20 * (msgp.ByteSize)) + msgp.Uint32Size)) + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {
@@ -21068,6 +21108,48 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SteadyWrites) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Contract)[:])
+	o = msgp.AppendUint32(o, z.Calls)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SteadyWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Contract)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Contract")
+		return
+	}
+	z.Calls, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Calls")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SteadyWrites) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint32Size
 	return
 }
 
