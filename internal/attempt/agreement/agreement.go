@@ -232,7 +232,7 @@ func (p *Panel) advance(c *Case) {
 		p.tellInputs(c)
 	case p.decide(c):
 		p.caller.Decided(c)
-	case len(c.expected) > 0 && !c.isOverdue:
+	case slices.ContainsFunc(c.expected, (*link).isPrompt) && !c.isOverdue:
 	default:
 		p.noteDispute(c)
 		p.lineUp(c)

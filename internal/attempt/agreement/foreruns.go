@@ -23,9 +23,11 @@ func (p *Panel) Open(c *Case) (expected int) {
 	c.expected = c.expecting[:0]
 	for _, l := range p.forerunners {
 		switch {
-		case len(c.expected) == wanted, c.Detail == protocol.SumOnly && p.isCallers(c, l):
+		case wanted == 0, c.Detail == protocol.SumOnly && p.isCallers(c, l):
 		case p.runsAhead(l, now):
-			c.expected = append(c.expected, l)
+			if c.expected = append(c.expected, l); l.isPrompt() {
+				wanted--
+			}
 			l.want(c, c.Detail)
 		case l.mayBeProbed(now):
 			l.want(c, c.Detail)
@@ -56,7 +58,7 @@ func (p *Panel) HasForerunners() bool {
 // Probe asks the forerunners that have been late about an entry that has no case here, unless they are being asked anyway.
 func (p *Panel) Probe(position entry.Position) {
 	for _, l := range p.forerunners {
-		if l.behindAt != 0 && l.mayBeProbed(p.clock.Now()) {
+		if !l.isPrompt() && l.mayBeProbed(p.clock.Now()) {
 			l.want(&Case{Position: position, isVoided: true}, protocol.SumOnly)
 		}
 	}

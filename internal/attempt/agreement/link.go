@@ -15,8 +15,8 @@ const (
 	longestPause = time.Second
 	// A node whose run was wrong is not asked for shunFor. By then it is in quarantine, unless it is spared.
 	shunFor = 10 * time.Second
-	// A forerunner is behind once it has only been late for behindAfter. To do without it costs reruns, and sends steady calls to the lane, and
-	// lateness often comes of a want of cores. So this outlasts a pause of either node, and the few trips in which pools slow down an overloaded chain.
+	// No case waits for a late forerunner's checksum. But it is still asked, until it has only been late for behindAfter: to do without its inputs sends steady calls
+	// to the lane, when cores are often short already. So this outlasts a pause of either node, and the few trips in which pools slow down an overloaded chain.
 	behindAfter = 250 * time.Millisecond
 )
 
@@ -65,6 +65,8 @@ type call struct {
 }
 
 func (l *link) isUp() bool { return l.pause == 0 && !l.isSilent }
+
+func (l *link) isPrompt() bool { return l.behindAt == 0 }
 
 func (l *link) isBehind(now time.Duration) bool { return l.behindAt != 0 && now >= l.behindAt }
 
