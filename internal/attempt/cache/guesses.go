@@ -70,12 +70,21 @@ func (t *guessTable) bucket(i uint) *bucket { return &t.pages[i/bucketsPerPage][
 
 func (t *guessTable) buckets() uint { return uint(t.size.Load()) }
 
-// prefetch loads a tag's bucket into the processor's cache. It alone needs no lock.
-func (t *guessTable) prefetch(tag uint64) {
-	if t.buckets() > 0 {
-		b := t.bucket(t.indexOf(tag))
-		for i := range b {
-			atomic.LoadUint64(&b[i].tag)
+// bucketOf returns nil if the table is empty. It needs no lock, if the bucket is only for prefetch.
+func (t *guessTable) bucketOf(tag uint64) *bucket {
+	if t.buckets() == 0 {
+		return nil
+	}
+	return t.bucket(t.indexOf(tag))
+}
+
+// prefetch loads buckets into the processor's cache. The fewer instructions lie between the loads, the more of them it has under way at once.
+func prefetch(buckets []*bucket) {
+	for way := range guessWays {
+		for _, b := range buckets {
+			if b != nil {
+				atomic.LoadUint64(&b[way].tag)
+			}
 		}
 	}
 }
@@ -91,11 +100,8 @@ func (t *guessTable) indexOf(tag uint64) uint {
 }
 
 func (t *guessTable) find(tag uint64) *guess {
-	if t.buckets() == 0 {
-		return nil
-	}
-	b := t.bucket(t.indexOf(tag))
-	for i := range b {
+	b := t.bucketOf(tag)
+	for i := 0; b != nil && i < len(b); i++ {
 		if b[i].tag == tag {
 			return &b[i]
 		}

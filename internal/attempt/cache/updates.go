@@ -7,13 +7,15 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
+const gatheredUpdates = 32
+
 // A hearer is what the cache keeps between pages of updates.
 type hearer struct {
 	sync.Mutex
 	heat
 	// Nearly every key's bucket has to come from memory, and a core can wait for many at once, but not across a lock.
 	// So the buckets of so many updates are loaded before any is changed.
-	gathered [32]entry.Update
+	gathered [gatheredUpdates]entry.Update
 }
 
 // Hear takes a page of the sequencers' updates.
@@ -32,10 +34,12 @@ func (c *Cache) Hear(updates []byte) {
 }
 
 func (c *Cache) hearAll(updates []entry.Update) {
+	var buckets [gatheredUpdates]*bucket
 	for i := range updates {
 		tag := updates[i].Tag
-		c.shards[tag%shards].guesses.prefetch(tag)
+		buckets[i] = c.shards[tag%shards].guesses.bucketOf(tag)
 	}
+	prefetch(buckets[:len(updates)])
 	for i := range updates {
 		if u := &updates[i]; u.News == entry.InBlock {
 			c.hearer.enterBlock(u.Tag)
