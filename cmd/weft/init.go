@@ -57,6 +57,7 @@ func initCommand() *cobra.Command {
 	shapeFlags(cmd, &shape)
 	retentionFlag(cmd, &retention, cluster.DefaultRetentionSeconds)
 	flags.Lookup("history").DefValue = "3, if there are that many machines"
+	flags.Lookup("lanes").DefValue = "one on each machine that names the role, or else one for every 12 machines, up to 3"
 	flags.Lookup("forerunners").DefValue = "one in each zone, and 3 at least, if that many machines take them"
 	historyStoreFlag(cmd, &file.History.Store, "a copy in each one's own folder")
 	flags.StringVar(&out, "out", "weft-cluster", "the folder to write")
@@ -93,6 +94,9 @@ func initCommand() *cobra.Command {
 			shape.History = fitting
 		} else if shape.History == 0 {
 			return errors.New(`--history 0: a network needs a history node, or a group can be lost with two of its three disks. "weft history drop" bounds what history keeps`)
+		}
+		if !flags.Changed("lanes") {
+			shape.Lanes = deploy.Lanes(machines)
 		}
 		if !flags.Changed("forerunners") {
 			shape.Forerunners = deploy.Forerunners(machines)

@@ -91,6 +91,21 @@ func TestEachZoneGetsAForerunnerOnAMachineThatTakesOne(t *testing.T) {
 	}
 }
 
+func TestLanesFollowTheListOrElseItsLength(t *testing.T) {
+	for _, c := range []struct {
+		named, plain, hostsOnly, want int
+	}{{0, 11, 0, 0}, {0, 12, 0, 1}, {0, 60, 0, 3}, {2, 3, 0, 2}, {1, 60, 0, 1}, {0, 0, 60, 0}, {0, 2, 60, 2}} {
+		var list strings.Builder
+		for i, roles := range slices.Concat(slices.Repeat([]string{"lane"}, c.named), slices.Repeat([]string{""}, c.plain), slices.Repeat([]string{"host"}, c.hostsOnly)) {
+			fmt.Fprintf(&list, "m%d %s\n", i, roles)
+		}
+		machines, err := ParseMachines(list.String())
+		if got := Lanes(machines); err != nil || got != c.want {
+			t.Errorf("%+v: %d lanes (%v)", c, got, err)
+		}
+	}
+}
+
 func TestEveryRoleOutlastsAZone(t *testing.T) {
 	for name, list := range map[string]string{
 		"the guide's": "a1 zone=a sequencer relay\nb1 zone=b sequencer relay\nc1 zone=c sequencer relay\n" +

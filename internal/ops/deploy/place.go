@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -42,6 +43,24 @@ func Forerunners(machines []cluster.Machine) int {
 		}
 	}
 	return min(willing, max(len(zones), leastForerunners))
+}
+
+// A network gets a lane for every machinesPerLane, up to usualLanes. A smaller one can't fill the lane in a gateway.
+const machinesPerLane, usualLanes = 12, 3
+
+// Lanes returns how many lanes suit the machines: one for each whose line names that role, or else as many as their number calls for.
+func Lanes(machines []cluster.Machine) int {
+	named, willing := 0, 0
+	for _, m := range machines {
+		switch {
+		case m.Weights[cluster.Lane] == 0:
+		case len(m.Weights) < len(cluster.NodeRoles):
+			named++
+		default:
+			willing++
+		}
+	}
+	return cmp.Or(named, min(willing, len(machines)/machinesPerLane, usualLanes))
 }
 
 // Place gives each node of a shape its machine and ports.
