@@ -246,6 +246,13 @@ groups:
         annotations:
           summary: Over five minutes of the log are not sealed. Disks are filling, and new transactions will be refused before they are full.
 
+      - alert: WeftBackupOverdue
+        expr: time() > max(weft_backup_due_timestamp_seconds)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The newest whole backup is too old, or there is none. See whether "weft backup" runs, and what it logs.
+
       - alert: WeftAbsentHostFallsBehind
         expr: max(weft_relay_absent_host_percent) > 50
         labels: {severity: page}

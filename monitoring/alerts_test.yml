@@ -117,6 +117,19 @@ tests:
           - exp_labels: {severity: ticket, node: forerunner-0}
             exp_annotations: {summary: "The forerunner on forerunner-0 is too far behind to be of use. Look at its cores and at its relay."}
 
+  - name: a backup that is not renewed is reported, though one history node has missed the news
+    interval: 1m
+    input_series:
+      - {series: 'weft_backup_due_timestamp_seconds{node="history-0"}', values: 1800x60}
+      - {series: 'weft_backup_due_timestamp_seconds{node="history-1"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 40m, alertname: WeftBackupOverdue, exp_alerts: []}
+      - eval_time: 50m
+        alertname: WeftBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: 'The newest whole backup is too old, or there is none. See whether "weft backup" runs, and what it logs.'}
+
   - name: a backlog that drains is no news, nor is a small one; one that stays pages
     interval: 10s
     input_series:

@@ -7,6 +7,9 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -18,6 +21,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 )
 
@@ -39,10 +43,13 @@ func backupCommand() *cobra.Command {
 	var clusterFile, dir string
 	var groups []uint
 	var schedule backup.Schedule
+	var mibPerSecond uint32
 	cmd := &cobra.Command{
-		Use:   "backup --cluster FILE --to FOLDER [--every DURATION]",
+		Use:   "backup --cluster FILE --to FOLDER [--upload STORE] [--every DURATION]",
 		Short: "Take snapshots of the groups, and copy history",
 		Long: "Take snapshots of the groups, save the nonces, the nodes and the teams, and copy history's segments unless they are in S3.\n\n" +
+			"With --upload, one host of each group writes only what has changed, straight to a folder or a bucket.\n" +
+			"Otherwise this command copies each group whole. The folder remembers --upload and --keep.\n\n" +
 			"A group is restored from its snapshot and the segments since. If this has not been running\n" +
 			"with --every, run it once more before a restore, to fetch the newest segments.",
 		Args: cobra.NoArgs,
@@ -50,6 +57,15 @@ func backupCommand() *cobra.Command {
 			b, err := openBackup(clusterFile, dir)
 			if err != nil {
 				return err
+			}
+			if schedule.BytesPerSecond = int64(mibPerSecond) << 20; mibPerSecond == 0 {
+				return errors.New("--rate must be at least 1")
+			}
+			if cmd.Flags().Changed("keep") && schedule.Keep == 0 {
+				return errors.New("--keep must be more than 0: give 1s to keep only the newest backup")
+			}
+			if strings.Contains(dir, "://") {
+				return errors.New("--to is a folder, for the manifests and the nonces. Give the bucket with --upload")
 			}
 			net, err := dialStrictly(b.Cluster, clusterFile) // a recovery has only these settings to go by
 			if err != nil {
@@ -72,11 +88,66 @@ func backupCommand() *cobra.Command {
 	requiredFlag(cmd, &dir, "to", "the backup's folder")
 	cmd.Flags().UintSliceVar(&groups, "group", nil, "the groups to take snapshots of (default all, and those that are added later)")
 	cmd.Flags().Var((*duration)(&schedule.Every), "every", "keep copying history, and take snapshots this often")
+	cmd.Flags().Var((*storeAddress)(&schedule.Upload), "upload", "have the hosts write the snapshots to s3://BUCKET/PREFIX, or to a folder that every machine has at this path")
+	cmd.Flags().Var((*duration)(&schedule.Keep), "keep", `how far back "weft recover --until" must be able to go (default 1d with --upload)`)
+	cmd.Flags().Uint32Var(&mibPerSecond, "rate", backup.DefaultBytesPerSecond>>20, "the MiB of its state that a host reads each second for an upload")
+	cmd.AddCommand(listBackupCommand())
+	return cmd
+}
+
+// A storeAddress is a flag that takes a bucket, or a folder. It holds the folder's whole path, since other processes use it.
+type storeAddress string
+
+func (a *storeAddress) Type() string   { return "store" }
+func (a *storeAddress) String() string { return string(*a) }
+
+func (a *storeAddress) Set(text string) (err error) {
+	if text == "" {
+		return errors.New("name a folder or a bucket")
+	} else if !strings.Contains(text, "://") {
+		text, err = filepath.Abs(text)
+	} else {
+		_, err = objects.Open(text)
+	}
+	*a = storeAddress(text)
+	return err
+}
+
+func movedUploadsFlag(cmd *cobra.Command, address *string) {
+	cmd.Flags().Var((*storeAddress)(address), "upload", "where the snapshots that hosts have uploaded are now, if they have been moved")
+}
+
+func listBackupCommand() *cobra.Command {
+	var from string
+	cmd := &cobra.Command{
+		Use:   "list --from FOLDER",
+		Short: "List the whole backups that a folder keeps",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			b, err := backup.Open(from, slog.Default())
+			if err != nil {
+				return fmt.Errorf("%s is no backup that can be read: %w", from, err)
+			}
+			id, err := b.Identity()
+			if err != nil {
+				return err
+			}
+			kept, err := b.Manifests(id)
+			if len(kept) == 0 && err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), `It has no manifest. "weft backup" writes those with --upload or --keep, in each round of all groups.`)
+			}
+			for _, m := range kept {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s  position %d  block %d  %d groups\n", m.Time.UTC().Format(time.RFC3339), m.Position, m.Block, len(m.Snapshots))
+			}
+			return err
+		},
+	}
+	requiredFlag(cmd, &from, "from", "the backup's folder")
 	return cmd
 }
 
 func restoreCommand() *cobra.Command {
-	var clusterFile, from, name, machine, dir, old string
+	var clusterFile, from, name, machine, dir, old, uploads string
 	cmd := &cobra.Command{
 		Use:   "restore --cluster FILE --from FOLDER (--name NODE | --machine ADDRESS) --dir FOLDER",
 		Short: "Fill the folders of stopped nodes from a backup",
@@ -89,6 +160,7 @@ func restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			b.Uploads = uploads
 			if _, err := os.Stat(old); old != "" && err != nil {
 				return fmt.Errorf("--old: %w", err)
 			}
@@ -125,6 +197,7 @@ func restoreCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("name", "machine")
 	requiredFlag(cmd, &dir, "dir", "with --name the node's own folder, and with --machine the one that has nodes/NAME, such as /var/lib/weft")
 	cmd.Flags().StringVar(&old, "old", "", "what --dir was before a recovery: an archive host takes its old state from there")
+	movedUploadsFlag(cmd, &uploads)
 	return cmd
 }
 

@@ -28,6 +28,7 @@ const recoverHelp = `Begin to bring back a whole network, after most of its sequ
 
 It ends the old log after all that the backup, history and the survivors have, and says which position that is.
 Name every node's or machine's folder that is left with --log. Relays and sequencers have what history had not sealed.
+With --until it ends the log earlier, as before a mistake.
 Without a backup, give any machine's cluster file with --cluster, and a new folder with --from, which becomes one.
 If it can't tell something that matters, it stops before it changes anything, and names the flag that answers.
 The backup and history's store then belong to a new log that goes on from there, and --out gets a
@@ -35,7 +36,7 @@ cluster file with new certificates, so that no node of the old network can join.
 Then run "weft restore" on each machine. docs/recovery.md has every step.`
 
 func recoverCommand() *cobra.Command {
-	var from, out, clusterFile, machinesFile string
+	var from, out, clusterFile, machinesFile, until, uploads string
 	var folders, logs []string
 	var options recovery.Options
 	var ports layout.Ports
@@ -53,6 +54,8 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.SameGenesis, "same-genesis", false, "if nothing names the lost network's genesis, vouch that the cluster file has it")
 	cmd.Flags().BoolVar(&options.SameNetwork, "same-network", false, "if the cluster file has none of the addresses that the survivors know, vouch that it is the lost network's")
 	cmd.Flags().BoolVar(&options.Recompute, "recompute", false, "where a receipt that was given differs from this machine's run of the transaction, keep this machine's")
+	cmd.Flags().StringVar(&until, "until", "", "give up all after this position, or from this time on, such as 2027-01-10T09:30:00Z")
+	movedUploadsFlag(cmd, &uploads)
 	portFlags(cmd, &ports)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -60,9 +63,13 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		b, err := openForRecovery(from, clusterFile)
+		if err == nil && cmd.Flags().Changed("until") {
+			options.Until, err = recovery.ParseTarget(until)
+		}
 		if err != nil {
 			return err
 		}
+		b.Uploads = uploads
 		for _, folder := range logs {
 			options.Logs = append(options.Logs, backup.NodeFolder{FS: vfs.Default, Dir: folder})
 		}
@@ -112,7 +119,7 @@ func recoverCommand() *cobra.Command {
 		if err := writeRecovered(path, unfinished, &next); err != nil {
 			return fmt.Errorf(`the old log is ended, but %s is not ready: run "weft recover" again: %w`, out, err)
 		}
-		printRecovery(result, from, out)
+		printRecovery(result, options.Until, from, out)
 		return nil
 	}
 	return cmd
@@ -170,7 +177,7 @@ func placeAgain(file *cluster.File, machinesFile string, ports layout.Ports) ([]
 	return nodes, machines, err
 }
 
-func printRecovery(r *recovery.Result, from, out string) {
+func printRecovery(r *recovery.Result, until recovery.Target, from, out string) {
 	clock := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") }
 	if r.Unvouched != nil {
 		fmt.Printf("Positions up to %d are kept, up to the end of block %d, of %s. Every transaction after that is lost, even if it had a receipt.\n", r.Position, r.Block, clock(r.Time))
@@ -193,7 +200,7 @@ func printRecovery(r *recovery.Result, from, out string) {
 	if r.Known > r.Position {
 		fmt.Printf("The old log had reached position %d at least.\n", r.Known)
 	}
-	if r.Logs == 0 {
+	if r.Logs == 0 && until.IsZero() {
 		fmt.Println("If a relay's or a sequencer's folder has survived, run this again with --log FOLDER before you go on: it has the rest.")
 	}
 	for _, gap := range r.Gaps {

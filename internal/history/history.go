@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/attempt/remote"
+	"weft.dev/weft/internal/history/backupage"
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/checkpoint"
 	"weft.dev/weft/internal/history/segment"
@@ -133,6 +134,9 @@ func Run(ctx context.Context, env *node.Env) error {
 	h.library, h.vows, h.metrics = NewLibrary(h.catalog, env.Network), h.newKeeper(), newMetrics(h)
 	h.audit, h.referee = newAudit(h), remote.NewReferee(ctx, env)
 	h.serve()
+	if err := backupage.Serve(env); err != nil {
+		return err
+	}
 	protocol.DropHistory.Handle(env.Server, func(_ context.Context, request *protocol.DropRequest) (*protocol.DropReply, error) {
 		return h.drop(ctx, request)
 	})

@@ -22,6 +22,7 @@ import (
 	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/folders"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
@@ -69,6 +70,7 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 	defer snapshots.Wait()
 	defer cancel()
 	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
+	snapshots.Go(func() { upload.Serve(ctx, env, h.freeze) })
 
 	for err := error(nil); ; {
 		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {

@@ -82,10 +82,23 @@ func (r *replica) scanOnTrial(ctx context.Context, request *protocol.ScanRequest
 	return r.store.Scan(request)
 }
 
+func (r *replica) isWorthCopying() bool {
+	return r != nil && !r.disputed.Load() && r.scrubber.Damage() == nil
+}
+
+// freeze is an upload.Freeze.
+func (h *host) freeze(dir string) (isStillSound func() bool, _ error) {
+	r := h.replica.Load()
+	if !r.isWorthCopying() {
+		return nil, h.notReady()
+	}
+	return func() bool { return r.isWorthCopying() && r.store.Err() == nil }, r.store.Checkpoint(dir)
+}
+
 // checkpoint makes a snapshot.
 func (h *host) checkpoint(dir string) error {
 	r := h.replica.Load()
-	if r == nil || r.disputed.Load() || r.scrubber.Damage() != nil {
+	if !r.isWorthCopying() {
 		return h.notReady()
 	}
 	if err := r.store.Checkpoint(dir); err != nil {

@@ -47,7 +47,11 @@ func OriginOf(fs vfs.FS, dir string) (Origin, error) {
 	}
 	s, h := readerOf(db), new(head)
 	err = s.loadHead(h)
-	return Origin{s.Reached(), h.position, h.oldest, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}, errors.Join(err, db.Close())
+	return s.originAt(h), errors.Join(err, db.Close())
+}
+
+func (s *Store) originAt(h *head) Origin {
+	return Origin{s.Reached(), h.position, h.oldest, h.lastResult, h.lastBlock, h.lastBlockHash, s.Checks()}
 }
 
 func encodeProof(p protocol.Proof) []byte {

@@ -65,6 +65,34 @@ var (
 	DoubtSnapshot = rpc.Define[None, None](123, "DoubtSnapshot", sequencer, relay, host, operator)
 )
 
+// Upload has a host store its state in a folder or a bucket, and says within about a second how far that is. The caller repeats
+// the same request until it gets the snapshot. A host gives up an upload that nobody asks about, or that another request replaces.
+var Upload = rpc.Define[UploadRequest, UploadProgress](125, "Upload", operator)
+
+// An UploadRequest says where a host's state goes.
+type UploadRequest struct {
+	ID             uint64 // random
+	Base           []byte // an upload.Snapshot in JSON: an earlier one of the group, or else one that only names the place
+	BytesPerSecond int64  // of state
+}
+
+// An UploadProgress has a snapshot once the upload has ended.
+type UploadProgress struct {
+	Bytes    int64    // of state, so far
+	Snapshot []byte   // like UploadRequest.Base
+	Damaged  []uint64 // those of the base's layers that are of no more use
+}
+
+// NoteBackup tells a history node of a whole backup, for its health and its metrics.
+var NoteBackup = rpc.Define[BackupNote, None](126, "NoteBackup", operator)
+
+// A BackupNote describes the newest whole backup. Times are in Unix seconds.
+type BackupNote struct {
+	Time     int64 // when its oldest snapshot was begun
+	Due      int64 // from when it counts as too old
+	Position entry.Position
+}
+
 // ReadImport returns the bytes at an offset of the import's manifest or shared part, and none at the file's end. It uses only the request's
 // Name and Offset, and gives no Sum, since the caller knows each file's hash. A sequencer may need it before there can be a leader.
 var ReadImport = rpc.Define[ChunkRequest, Chunk](124, "ReadImport", sequencer, relay, history).WithoutLease()
@@ -98,4 +126,12 @@ type ChunkRequest struct {
 type Chunk struct {
 	Data []byte
 	Sum  uint64 // xxHash64
+}
+
+// With returns the newer of two notes.
+func (n BackupNote) With(other BackupNote) BackupNote {
+	if other.Time >= n.Time {
+		return other
+	}
+	return n
 }

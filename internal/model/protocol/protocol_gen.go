@@ -1366,6 +1366,80 @@ func (z *BacklogNews) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BackupNote) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Time"
+	o = append(o, 0x83, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o = msgp.AppendInt64(o, z.Time)
+	// string "Due"
+	o = append(o, 0xa3, 0x44, 0x75, 0x65)
+	o = msgp.AppendInt64(o, z.Due)
+	// string "Position"
+	o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BackupNote) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Time":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "Due":
+			z.Due, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due")
+				return
+			}
+		case "Position":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Position")
+					return
+				}
+				z.Position = entry.Position(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BackupNote) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Int64Size + 4 + msgp.Int64Size + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -7675,8 +7749,8 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
@@ -7690,13 +7764,17 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Backup == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
 	if z.Forerunner == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7836,6 +7914,24 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendUint64(o, z.Largest[za0005].Bytes)
 		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.Backup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Time"
+				o = append(o, 0x83, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+				o = msgp.AppendInt64(o, z.Backup.Time)
+				// string "Due"
+				o = append(o, 0xa3, 0x44, 0x75, 0x65)
+				o = msgp.AppendInt64(o, z.Backup.Due)
+				// string "Position"
+				o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+				o = msgp.AppendUint64(o, uint64(z.Backup.Position))
+			}
+		}
 		// string "Lane"
 		o = append(o, 0xa4, 0x4c, 0x61, 0x6e, 0x65)
 		if z.Lane == nil {
@@ -7847,7 +7943,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Forerunner"
 			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 			if z.Forerunner == nil {
@@ -7860,7 +7956,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -8213,6 +8309,62 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Backup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Backup = nil
+			} else {
+				if z.Backup == nil {
+					z.Backup = new(BackupNote)
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backup")
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backup")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Time":
+						z.Backup.Time, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Backup", "Time")
+							return
+						}
+					case "Due":
+						z.Backup.Due, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Backup", "Due")
+							return
+						}
+					case "Position":
+						{
+							var zb0010 uint64
+							zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Backup", "Position")
+								return
+							}
+							z.Backup.Position = entry.Position(zb0010)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Backup")
+							return
+						}
+					}
+				}
+			}
 		case "Lane":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -8266,26 +8418,26 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0009) {
-				z.Waits = (z.Waits)[:zb0009]
+			if cap(z.Waits) >= int(zb0011) {
+				z.Waits = (z.Waits)[:zb0011]
 			} else {
-				z.Waits = make([]Bucket, zb0009)
+				z.Waits = make([]Bucket, zb0011)
 			}
 			for za0007 := range z.Waits {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waits", za0007)
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Waits", za0007)
@@ -8320,20 +8472,20 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0011)
+				z.States = make(map[string]int, zb0013)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0011 > 0 {
+			for zb0013 > 0 {
 				var za0009 int
-				zb0011--
+				zb0013--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -8354,26 +8506,26 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0012) {
-				z.Waiting = (z.Waiting)[:zb0012]
+			if cap(z.Waiting) >= int(zb0014) {
+				z.Waiting = (z.Waiting)[:zb0014]
 			} else {
-				z.Waiting = make([]GroupCount, zb0012)
+				z.Waiting = make([]GroupCount, zb0014)
 			}
 			for za0010 := range z.Waiting {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waiting", za0010)
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Waiting", za0010)
@@ -8382,13 +8534,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0014 uint16
-							zb0014, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0016 uint16
+							zb0016, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Waiting", za0010, "Group")
 								return
 							}
-							z.Waiting[za0010].Group = entry.Group(zb0014)
+							z.Waiting[za0010].Group = entry.Group(zb0016)
 						}
 					case "Count":
 						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
@@ -8406,20 +8558,20 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "HeldUp":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0015)
+				z.HeldUp = make(map[string]int, zb0017)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0015 > 0 {
+			for zb0017 > 0 {
 				var za0012 int
-				zb0015--
+				zb0017--
 				var za0011 string
 				za0011, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
@@ -8475,7 +8627,13 @@ func (z *HealthReply) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 5
+	s += 8 + msgp.ArrayHeaderSize + (len(z.Largest) * (15 + (20 * (msgp.ByteSize)) + msgp.Uint64Size)) + 7
+	if z.Backup == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.Int64Size + 4 + msgp.Int64Size + 9 + msgp.Uint64Size
+	}
+	s += 5
 	if z.Lane == nil {
 		s += msgp.NilSize
 	} else {
@@ -24978,6 +25136,162 @@ func (z *UpgradeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UpgradeRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UploadProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Bytes"
+	o = append(o, 0x83, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Bytes)
+	// string "Snapshot"
+	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendBytes(o, z.Snapshot)
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0001 := range z.Damaged {
+		o = msgp.AppendUint64(o, z.Damaged[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UploadProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadBytesBytes(bts, z.Snapshot)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "Damaged":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+			if cap(z.Damaged) >= int(zb0002) {
+				z.Damaged = (z.Damaged)[:zb0002]
+			} else {
+				z.Damaged = make([]uint64, zb0002)
+			}
+			for za0001 := range z.Damaged {
+				z.Damaged[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Damaged", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UploadProgress) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Int64Size + 9 + msgp.BytesPrefixSize + len(z.Snapshot) + 8 + msgp.ArrayHeaderSize + (len(z.Damaged) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Base"
+	o = append(o, 0xa4, 0x42, 0x61, 0x73, 0x65)
+	o = msgp.AppendBytes(o, z.Base)
+	// string "BytesPerSecond"
+	o = append(o, 0xae, 0x42, 0x79, 0x74, 0x65, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+	o = msgp.AppendInt64(o, z.BytesPerSecond)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Base":
+			z.Base, bts, err = msgp.ReadBytesBytes(bts, z.Base)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+		case "BytesPerSecond":
+			z.BytesPerSecond, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BytesPerSecond")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UploadRequest) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.BytesPrefixSize + len(z.Base) + 15 + msgp.Int64Size
 	return
 }
 

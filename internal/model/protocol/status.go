@@ -70,6 +70,8 @@ type HealthReply struct {
 	StateBytes *uint64        // about what the present keys take on disk; nil until that has been measured
 	Largest    []ContractSize // as measured lately, largest first
 
+	Backup *BackupNote `msg:",omitempty"` // history nodes, once they have been told of one
+
 	Lane *LaneHealth // lanes, and gateways for their standby
 
 	Forerunner *ForerunnerHealth `msg:",omitempty"` // forerunners, and nodes that carry one

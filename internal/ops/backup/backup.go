@@ -3,7 +3,9 @@
 //
 //	network         which log the backup is of
 //	log-5577        that log's mark, which gives away a mixture of copies from before and after a recovery
-//	group-7-81234   group 7's store as of position 81234, with its parity
+//	group-7-81234   group 7's store as of position 81234, with its parity; or only its description, if a host has uploaded it: see uploads.go
+//	manifest-900    a whole backup that is kept, with the ledger of block 900: see manifests.go
+//	policy          where hosts upload, and for how long manifests are kept
 //	ledger          nonces, code and placements as of the end of some segment: see package ledger
 //	ledger-5577     a ledger of only that log: a surviving sequencer's, or one beyond where a recovery has ended it
 //	cluster.json    the cluster file, with the nodes that the network had lately
@@ -58,6 +60,8 @@ type Backup struct {
 	Network *peers.Network
 	// Sockets is where history's bucket and the old network's nodes are. It is sockets.TCP if nil.
 	Sockets sockets.Network
+	// Uploads, if any, is where the uploaded snapshots are now, in place of the address that they went to.
+	Uploads string
 
 	// Given, if any, is the cluster file that the operator gave in place of the backup's own. GivenNodes are its nodes as they came, before any newer list.
 	Given      *cluster.File

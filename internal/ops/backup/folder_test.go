@@ -18,7 +18,7 @@ func TestSomeRecentSnapshotIsAlwaysWithinHistory(t *testing.T) {
 		if err := root.Numbered(GroupPrefix(0), position).Make(); err != nil {
 			t.Fatal(err)
 		}
-		if err := root.removeNeedless(0, end); err != nil {
+		if err := root.removeNeedless(0, end, nil); err != nil {
 			t.Fatal(err)
 		}
 		kept, _ := root.Numbers(GroupPrefix(0))

@@ -29,11 +29,15 @@ type ImportFinder struct {
 	places  []genesis.Folder
 	scratch Folder // for the backup's copy, mended; zero once that is among the places
 	found   map[string]genesis.Folder
+	wanted  []string // the parts that it copies
 }
 
 // FindImport looks in the backup, beside the cluster file, and in the folders of some nodes or machines.
 func (b *Backup) FindImport(scratch Folder, survivors ...NodeFolder) *ImportFinder {
-	f := &ImportFinder{b, []genesis.Folder{b.Imported(), genesis.Beside(b.Cluster)}, scratch, map[string]genesis.Folder{}}
+	f := &ImportFinder{b, []genesis.Folder{b.Imported(), genesis.Beside(b.Cluster)}, scratch, map[string]genesis.Folder{}, genesis.Parts(b.Cluster.Groups)}
+	if b.loadPolicy().Place.Address != "" { // the groups' parts are as large as the state, and their snapshots stand in for them
+		f.wanted = []string{genesis.SharedPart}
+	}
 	for _, given := range survivors {
 		for _, own := range append(NodesOf(Folder{given.FS, given.Dir}), Folder{given.FS, given.Dir}) {
 			f.places = append(f.places, genesis.In(own.FS, own.Path, b.Cluster))
@@ -77,6 +81,9 @@ func (f *ImportFinder) mend(ctx context.Context) {
 	}
 }
 
+// Want adds a group's part to those that Save copies.
+func (f *ImportFinder) Want(g entry.Group) { f.wanted = append(f.wanted, genesis.GroupPart(g)) }
+
 // OfGroup returns the place from which a group's store can be made at the genesis.
 func (f *ImportFinder) OfGroup(ctx context.Context, g entry.Group) (genesis.Folder, error) {
 	if name, isNeeded := genesis.PartOf(f.Cluster, cluster.Node{Role: cluster.Host, Group: g}); isNeeded {
@@ -90,7 +97,7 @@ func (f *ImportFinder) copyTo(ctx context.Context, to genesis.Folder) (failure e
 	if f.Cluster.Import == "" {
 		return nil
 	}
-	for _, name := range genesis.Parts(f.Cluster.Groups) {
+	for _, name := range f.wanted {
 		from, err := f.Part(ctx, name)
 		if err == nil && from != to {
 			err = to.Fetch(ctx, name, from.Send)

@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
@@ -41,6 +45,16 @@ type Schedule struct {
 	Groups []entry.Group // nil for all that there are at each round
 	// Every is the time between snapshots. With 0, Keep takes one of each group and returns.
 	Every time.Duration
+
+	// The folder remembers these two, and zero leaves them as they were.
+
+	// Upload is a folder that every machine has, or a bucket. Hosts then write their snapshots there themselves, and only what has changed.
+	Upload string
+	// Keep is how far back a recovery must be able to go.
+	Keep time.Duration
+
+	// BytesPerSecond is how much of its state each host reads for an upload. 0 stands for DefaultBytesPerSecond.
+	BytesPerSecond int64
 }
 
 type keeper struct {
@@ -54,6 +68,7 @@ type keeper struct {
 	work      Folder
 	results   map[entry.Group]uint64 // how many each snapshot of this run has
 	rounds    map[entry.Group]round
+	freshness freshness
 	proofs    proofs
 	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing  wait.Mutex // is held to follow history, and to remove or rename a snapshot
@@ -112,6 +127,11 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 	if err := k.furnish(ctx); err != nil {
 		return err
 	}
+	if _, err := k.renewPolicy(ctx); err != nil {
+		return err
+	}
+	saved := b.loadPolicy()
+	k.Upload, k.Schedule.Keep = saved.Place.Address, saved.Keep
 	if k.sealed = catalog.New(k.store, b.Cluster); b.CopiesHistory() {
 		if err := k.sealed.Refresh(ctx, true); err != nil {
 			return err
@@ -150,6 +170,7 @@ func (b *Backup) Keep(ctx context.Context, net *peers.Network, schedule Schedule
 
 // once makes one round. It saves all that it can, whatever fails.
 func (k *keeper) once(ctx context.Context) error {
+	began := time.Now()
 	err := errors.Join(k.keepImport(ctx), k.saveSettings(ctx), k.scrubSnapshots(ctx), k.snapshots(ctx))
 	if k.CopiesHistory() { // first, since indexes are merged and the ledger is read from it
 		err = errors.Join(err, k.scrubHistory(ctx))
@@ -160,7 +181,10 @@ func (k *keeper) once(ctx context.Context) error {
 	if !k.CopiesHistory() { // how much of it is needed depends on the ledger
 		err = errors.Join(err, k.scrubHistory(ctx))
 	}
-	return errors.Join(err, k.keepFolder(ctx))
+	if err = errors.Join(err, k.keepFolder(ctx)); err != nil {
+		return err
+	}
+	return k.finishOnce(ctx, began)
 }
 
 // repeat starts a task at an interval until the context ends. One that has failed is tried again soon.
@@ -186,9 +210,10 @@ func (k *keeper) follow(ctx context.Context) error {
 	} else {
 		err = k.listBucket(ctx)
 	}
-	if end := k.sealed.End(); end.LastBlock > 0 { // otherwise the bucket may not have been listed yet
+	// Without a block, the bucket may not have been listed yet. What manifests keep becomes needless only when snapshots are published.
+	if end := k.sealed.End(); end.LastBlock > 0 && k.Schedule.Keep == 0 {
 		for _, g := range k.net.Groups() {
-			err = errors.Join(err, k.Root().removeNeedless(g, end.Last))
+			err = errors.Join(err, k.Root().removeNeedless(g, end.Last, nil))
 		}
 	}
 	return err
@@ -236,7 +261,7 @@ func (k *keeper) keepLedger(ctx context.Context) error {
 	if err := k.renewLedger(ctx); err != nil {
 		return err
 	}
-	return errors.Join(k.rejectMiscomputed(ctx), k.publishSnapshots(k.ledgerHead.Position), k.aimSpares(ctx))
+	return errors.Join(k.rejectMiscomputed(ctx), k.publishSnapshots(k.ledgerHead.Position), k.aimSpares(ctx), k.recordIfWhole(ctx))
 }
 
 func (k *keeper) renewLedger(ctx context.Context) error {
@@ -308,23 +333,44 @@ func (k *keeper) snapshots(ctx context.Context) error {
 	if err != nil {
 		failures = append(failures, fmt.Errorf("can't tell whether groups have been added: %w", err))
 	}
-	for _, g := range groups {
-		last, every := k.rounds[g], k.Every
-		if last.failed || k.needsSnapshot(ctx, g) {
-			every = min(every, patience)
+	groups = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(groups))), func(g entry.Group) bool { return !k.isDue(ctx, g) })
+	var tasks errgroup.Group
+	take := k.snapshot
+	if k.Upload == "" {
+		tasks.SetLimit(1) // the copies share this machine's line and disk
+	} else if len(groups) > 0 {
+		place, err := k.renewPolicy(ctx)
+		if err != nil {
+			return err
 		}
-		if time.Since(last.began) < every {
-			continue
-		}
-		began := time.Now()
-		err := k.snapshot(ctx, g)
-		if k.rounds[g] = (round{began, err != nil}); ctx.Err() != nil {
-			return ctx.Err()
-		} else if err != nil {
-			failures = append(failures, fmt.Errorf("group %d: %w", g, err))
+		take = func(ctx context.Context, g entry.Group) error { return k.upload(ctx, g, place) }
+	}
+	began, errs := make([]time.Time, len(groups)), make([]error, len(groups))
+	for i, g := range groups {
+		tasks.Go(func() error {
+			if began[i], errs[i] = time.Now(), ctx.Err(); errs[i] == nil {
+				errs[i] = take(ctx, g)
+			}
+			return nil
+		})
+	}
+	_ = tasks.Wait() // errs has the errors
+	for i, g := range groups {
+		if k.rounds[g] = (round{began[i], errs[i] != nil}); errs[i] != nil {
+			failures = append(failures, fmt.Errorf("group %d: %w", g, errs[i]))
+		} else if position, had, _ := k.Root().newest(g); had {
+			k.freshness.note(g, position, began[i])
 		}
 	}
-	return errors.Join(failures...)
+	return cmp.Or(ctx.Err(), errors.Join(failures...))
+}
+
+func (k *keeper) isDue(ctx context.Context, g entry.Group) bool {
+	last, every := k.rounds[g], k.Every
+	if last.failed || k.needsSnapshot(ctx, g) {
+		every = min(every, patience)
+	}
+	return time.Since(last.began) >= every
 }
 
 // scheduled returns the groups to take snapshots of. With an error, they are the ones known so far.

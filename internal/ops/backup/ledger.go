@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -106,6 +107,9 @@ func (b *Backup) LoadLedger(id Identity) *ledger.Ledger {
 		if l.Head.Block > furthest.Head.Block && id.Lineage().Has(segment.Ref{Log: log, LastBlock: l.Head.Block}) {
 			furthest = l
 		}
+	}
+	if furthest.Head.Block == 0 {
+		return b.KeptLedger(id, math.MaxUint64)
 	}
 	return furthest
 }

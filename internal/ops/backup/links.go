@@ -83,6 +83,10 @@ func (k *keeper) proofOf(g entry.Group, position uint64) protocol.Proof {
 	if proof, ok := k.proofs.known[snapshotName{g, position}]; ok {
 		return proof
 	}
+	if uploaded, err := k.readUpload(k.Root().Snapshot(g, position)); err == nil {
+		k.proofs.known[snapshotName{g, position}] = uploaded.Origin.Reached
+		return uploaded.Origin.Reached
+	}
 	scratch := k.work.In("proof")
 	defer scratch.Remove()
 	if k.Root().Snapshot(g, position).CopyTo(scratch) != nil {

@@ -63,7 +63,12 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	}
 	// The teams may have changed since they were saved, in blocks without entries.
 	sinceTeams := uint64(max(int64(l.Head.Time+1)-teams.Time.Unix(), 0)) * entry.BlocksPerSecond
-	return Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams), unsaved}, nil
+	need := Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams), unsaved}
+	kept, err := b.Manifests(id)
+	for _, m := range kept {
+		need.After, need.FromBlock = min(need.After, m.NeedsAfter), min(need.FromBlock, m.Block+1)
+	}
+	return need, err
 }
 
 // lastUsable returns the position of a group's last whole snapshot that history has passed and confirms, or 0.
@@ -85,13 +90,12 @@ func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Positi
 		isReplaced = false
 		start, err = LastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
 			snapshot := b.Root().Snapshot(g, position)
-			defer scratch.Remove()
-			whole, err := b.copyWhole(ctx, snapshot, scratch)
+			origin, whole, err := b.Examine(ctx, snapshot, scratch, b.copyWhole)
 			if isReplaced = isReplaced || !whole && !snapshot.Exists(); !whole || err != nil {
 				return false, err
 			}
 			p.End = sealed.End()
-			if err = p.CheckSnapshot(ctx, g, snapshot, scratch); errors.Is(err, ErrUnlinked) {
+			if err = p.CheckOrigin(ctx, g, snapshot, origin); errors.Is(err, ErrUnlinked) {
 				return false, nil
 			}
 			return err == nil, err

@@ -92,7 +92,7 @@ func (b *Backup) copyMended(ctx context.Context, snapshot, to Folder) (bool, err
 
 // CopyOrMend is copyWhole, and then copyMended if need be.
 func (b *Backup) CopyOrMend(ctx context.Context, snapshot, to Folder) (bool, error) {
-	if whole, err := b.copyWhole(ctx, snapshot, to); whole || err != nil {
+	if whole, err := b.copyWhole(ctx, snapshot, to); whole || err != nil || snapshot.IsUploaded() {
 		return whole, err
 	}
 	return b.copyMended(ctx, snapshot, to)

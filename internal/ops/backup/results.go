@@ -124,7 +124,13 @@ func (k *keeper) rejectMiscomputed(ctx context.Context) (failures error) {
 func (k *keeper) compareWaiting(ctx context.Context, g entry.Group, position uint64) error {
 	snapshot, scratch := k.work.Numbered(GroupPrefix(g), position), k.work.In("compared")
 	defer scratch.Remove()
-	if err := snapshot.CopyTo(scratch); err != nil {
+	if !snapshot.IsUploaded() {
+		if err := snapshot.CopyTo(scratch); err != nil {
+			return err
+		}
+	} else if uploaded, err := k.readUpload(snapshot); err != nil || uploaded.Origin.Checks.Through >= uploaded.Origin.LastResult {
+		return err
+	} else if whole, err := k.download(ctx, snapshot, scratch); !whole { // its host has an earlier release's results, which no replica has confirmed
 		return err
 	}
 	origin, err := store.OriginOf(scratch.FS, scratch.Path)

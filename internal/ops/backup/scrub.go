@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/history"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
@@ -40,6 +41,9 @@ func (k *keeper) scrubSnapshots(ctx context.Context) (failures error) {
 
 func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint64) error {
 	snapshot, copied := k.Root().Snapshot(g, position), k.work.In("scrubbed")
+	if snapshot.IsUploaded() {
+		return k.scrubUpload(ctx, g, position)
+	}
 	defer copied.Remove()
 	whole, err := k.copyWhole(ctx, snapshot, copied)
 	if whole {
@@ -68,6 +72,9 @@ func (k *keeper) scrubSnapshot(ctx context.Context, g entry.Group, position uint
 
 // copyWhole copies a snapshot, and reports whether the copy is whole. To open a snapshot is to change it, so that is done to a copy.
 func (b *Backup) copyWhole(ctx context.Context, snapshot, to Folder) (bool, error) {
+	if snapshot.IsUploaded() {
+		return b.download(ctx, snapshot, to)
+	}
 	err := snapshot.CopyTo(to)
 	if err != nil && !sector.IsBad(err) {
 		return false, err
@@ -80,6 +87,20 @@ func (b *Backup) copyWhole(ctx context.Context, snapshot, to Folder) (bool, erro
 	}
 	b.Log.Warn("a snapshot is damaged", "folder", snapshot.Path, "error", err)
 	return false, nil
+}
+
+// Examine reports whether a snapshot is whole, and its origin. It gives a copied one to read, which is copyWhole or CopyOrMend.
+// Of an uploaded one it only lists the objects: its host has read those, and whoever restores it does so again.
+func (b *Backup) Examine(ctx context.Context, snapshot, scratch Folder, read func(context.Context, Folder, Folder) (bool, error)) (_ store.Origin, whole bool, err error) {
+	if snapshot.IsUploaded() {
+		return b.examineUpload(ctx, snapshot)
+	}
+	defer scratch.Remove()
+	if whole, err = read(ctx, snapshot, scratch); !whole || err != nil {
+		return store.Origin{}, false, err
+	}
+	origin, err := store.OriginOf(scratch.FS, scratch.Path)
+	return origin, true, err
 }
 
 // ReadStoreThrough checks every file and every key of a snapshot's copy.

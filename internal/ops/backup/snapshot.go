@@ -16,6 +16,11 @@ import (
 	"weft.dev/weft/internal/platform/snapshot"
 )
 
+var (
+	errNoSource = errors.New("no host has a state to copy")
+	errStranded = errors.New("no host has a state from which the log goes on")
+)
+
 // snapshot adds a snapshot of a group, but only one that is newer than the last, and whole.
 func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	old, had, err := k.Root().newest(g)
@@ -24,10 +29,10 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 	}
 	sources, results, current := k.sources(ctx, g, entry.Position(old))
 	if len(sources) == 0 {
-		return errors.New("no host has a state to copy")
+		return errNoSource
 	}
 	if !current { // what they have is still worth copying
-		defer func() { err = errors.Join(err, errors.New("no host has a state from which the log goes on")) }()
+		defer func() { err = errors.Join(err, errStranded) }()
 	}
 	if before, ok := k.results[g]; had && ok && before == results && !k.needsSnapshot(ctx, g) {
 		return nil // the group has run nothing since
@@ -42,35 +47,54 @@ func (k *keeper) snapshot(ctx context.Context, g entry.Group) (err error) {
 		}
 		return err
 	})
-	position := origin.Position
-	switch {
+	if err != nil {
+		return err
+	}
+	unprotected := fetched.Protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
+	if err := k.admit(ctx, g, fetched, origin); err != nil {
+		return err
+	}
+	k.results[g] = results
+	return unprotected
+}
+
+// admit gives a finished snapshot its name among those that wait, or removes it if the backup has that position already.
+func (k *keeper) admit(ctx context.Context, g entry.Group, made Folder, origin store.Origin) error {
+	old, had, err := k.Root().newest(g)
+	switch position := uint64(origin.Position); {
 	case err != nil:
 		return err
-	case had && uint64(position) < old:
+	case !had || position > old:
+	case position < old:
 		return fmt.Errorf("the snapshot at position %d is too old", position)
-	case had && uint64(position) == old && k.isCutOff(ctx, g, old) && origin.Reached.Block > k.proofOf(g, old).Block:
+	case k.isCutOff(ctx, g, old) && origin.Reached.Block > k.proofOf(g, old).Block:
 		k.changing.Lock()
 		err := k.Root().SetAside(g, old, LostPrefix)
 		if k.changing.Unlock(); err != nil {
 			return err
 		}
-	case had && uint64(position) == old:
-		k.results[g] = results
-		return fetched.Remove()
+	case made.IsUploaded(): // its objects have just been read, unlike the old one's
+		k.changing.Lock()
+		defer k.changing.Unlock()
+		if present := k.Root().Snapshot(g, old); present.IsUploaded() {
+			return errors.Join(present.copyUpload(made), made.Remove())
+		}
+		return made.Remove()
+	default:
+		return made.Remove()
 	}
-	unprotected := fetched.Protect(ctx) // the snapshot is worth keeping without, and the scrub tries again
-	if err := fetched.MoveTo(k.work.Numbered(GroupPrefix(g), uint64(position))); err != nil {
+	if err := made.MoveTo(k.work.Numbered(GroupPrefix(g), uint64(origin.Position))); err != nil {
 		return err
 	}
-	k.noteProof(g, uint64(position), origin.Reached)
-	k.results[g] = results
-	return unprotected
+	k.noteProof(g, uint64(origin.Position), origin.Reached)
+	return nil
 }
 
 // publishSnapshots publishes those up to a position that history and the saved ledger have reached, and removes the ones that they replace.
 func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 	k.changing.Lock()
 	defer k.changing.Unlock()
+	kept, unknown := k.expireManifests()
 	for _, g := range k.net.Groups() {
 		if last, isAny := k.publishable(g, through); isAny {
 			published, err := k.Root().Publish(g, last)
@@ -79,9 +103,11 @@ func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 			}
 			failures = errors.Join(failures, err)
 		}
-		failures = errors.Join(failures, k.Root().removeNeedless(g, through))
+		if unknown == nil {
+			failures = errors.Join(failures, k.Root().removeNeedless(g, through, kept))
+		}
 	}
-	return failures
+	return errors.Join(failures, unknown)
 }
 
 // awaitsLedger reports whether history has passed a snapshot that is not published yet.

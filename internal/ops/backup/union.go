@@ -150,3 +150,8 @@ func SetObjectAside(ctx context.Context, r *Replica) error {
 	}
 	return r.Store.Delete(ctx, name)
 }
+
+// DropEndingAfter leaves out the segments that have any block after one.
+func (u *Union) DropEndingAfter(block uint64) {
+	maps.DeleteFunc(u.Replicas, func(_ string, all []*Replica) bool { return all[0].Ref.Level == 0 && all[0].Ref.LastBlock > block })
+}

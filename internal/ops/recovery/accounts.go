@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/sequencer/order"
 )
@@ -25,7 +26,7 @@ func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.Save
 	teams.LastNumber = max(teams.LastNumber, saved.LastNumber)
 	base := backup.LastUpTo(end, teams.Export)
 	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
-		base = cmp.Or(backup.LastUpTo(end, saved.Passed, saved.Export), base)
+		base = cmp.Or(backup.LastUpTo(end, p.keptTeams(end), saved.Passed, saved.Export), base)
 	}
 	if base == nil {
 		p.Log.Warn("the teams' accounts include transactions that are lost", "upTo", teams.Export.Position)
@@ -76,6 +77,15 @@ func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.Save
 	}
 	teams.Export, teams.Passed = recount.Export(end), nil
 	return teams
+}
+
+// keptTeams returns those of the last manifest up to a position, or nil.
+func (p *plan) keptTeams(end entry.Position) (last *protocol.TeamsExport) {
+	kept, _ := p.Manifests(p.base) // the caller warns if it finds no accounts
+	for _, m := range kept {
+		last = backup.LastUpTo(end, last, m.Teams)
+	}
+	return last
 }
 
 // lastOwner returns the highest number of a team that has state in the plan's snapshots, or an unfinished transaction.

@@ -18,6 +18,11 @@ import (
 
 // saveImport gives the backup all the parts that are left. It fails only for those that a restore needs.
 func (p *plan) saveImport(ctx context.Context) error {
+	for g, s := range p.starts {
+		if s.position == 0 && int(g) < p.Cluster.Groups {
+			p.imports.Want(g)
+		}
+	}
 	lack := p.imports.Save(ctx)
 	if lack == nil {
 		return nil

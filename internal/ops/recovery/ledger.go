@@ -22,12 +22,12 @@ import (
 func (p *plan) findLedger(ctx context.Context) error {
 	p.rescued = nil
 	if p.saved.Head.Block > p.certain.LastBlock {
-		if !p.UntilGap {
+		if !p.UntilGap && !p.isCut {
 			return askUntilGap(backup.CheckLedger(p.sealed, p.saved, p.certain))
 		}
-		p.Log.Warn("going without the backup's ledger, which is beyond history's end", "block", p.saved.Head.Block, "position", p.saved.Head.Position)
+		p.Log.Warn("going without the backup's newest ledger, which is beyond the end", "block", p.saved.Head.Block, "position", p.saved.Head.Position)
 		p.ledgerReached = max(p.ledgerReached, p.saved.Head.Position)
-		p.saved, p.fromGenesis = ledger.New(p.Cluster), true
+		p.saved, p.isEarlier = p.KeptLedger(p.base, p.certain.LastBlock), true
 	}
 	err := backup.CheckLedger(p.sealed, p.saved, p.certain)
 	_, isGap := errors.AsType[*backup.GapError](err)
@@ -48,7 +48,7 @@ func (p *plan) findLedger(ctx context.Context) error {
 		failure := p.rescueLedger(ctx, r, l)
 		if failure == nil {
 			if p.rescued = l; isUnlinked { // nor does it say which groups were idle
-				p.saved, p.fromGenesis = ledger.New(p.Cluster), true
+				p.saved, p.isEarlier = ledger.New(p.Cluster), true
 			}
 			return nil
 		}
@@ -67,14 +67,14 @@ func (p *plan) findLedger(ctx context.Context) error {
 	if mended, failure := backup.MendChecked[ledger.Ledger](ctx, p.Backup, p.Root().In(backup.LedgerFile)); !mended || failure != nil {
 		return cmp.Or(failure, err)
 	}
-	p.saved, p.fromGenesis = p.LoadLedger(p.base), false
+	p.saved, p.isEarlier = p.LoadLedger(p.base), false
 	return p.findLedger(ctx)
 }
 
 // copyOfSaved returns a ledger to go on from. One beyond the end would have the nonces of transactions that are lost.
 func (p *plan) copyOfSaved() *ledger.Ledger {
-	if p.fromGenesis {
-		return ledger.New(p.Cluster)
+	if p.isEarlier {
+		return p.KeptLedger(p.base, p.saved.Head.Block)
 	}
 	return p.LoadLedger(p.base)
 }
@@ -82,7 +82,7 @@ func (p *plan) copyOfSaved() *ledger.Ledger {
 // setLedgerAside names a ledger for the old log if it is beyond that one's end. So the new log passes it over, and a repeated recovery finds it.
 func (p *plan) setLedgerAside() error {
 	file, aside := p.Root().In(backup.LedgerFile), p.Root().Numbered(backup.RescuedPrefix, p.base.Log)
-	if !p.fromGenesis {
+	if !p.isEarlier {
 		return nil
 	}
 	l := p.ReadLedger(file)

@@ -35,8 +35,10 @@ type plan struct {
 	saved         *ledger.Ledger   // the backup's
 	ledger        *ledger.Ledger   // at the end of sealed
 	rescued       *ledger.Ledger   // a survivor's, at the end of sealed, if history does not lead there from saved
-	// fromGenesis says that saved is the genesis's, since the backup's is beyond the end.
-	fromGenesis bool
+	// isEarlier says that saved is a manifest's or the genesis's, since the backup's newest is beyond the end or cut off.
+	isEarlier bool
+	// isCut says that all has been left out that follows Options.Until.
+	isCut bool
 	// certain is the last segment that is known to be of the old log. Later ones have the new log's name.
 	certain segment.Ref
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
@@ -86,7 +88,7 @@ func (r *recovery) plan(ctx context.Context, base backup.Identity, earlier ...ob
 	}
 	p.warnOfOtherSides(ctx)
 	switch end := p.sealed.End().LastBlock; {
-	case end < reached && !r.UntilGap:
+	case end < reached && !r.UntilGap && !p.isCut:
 		return nil, askUntilGap(fmt.Errorf("history's blocks %d to %d are damaged", end+1, reached))
 	case end == 0:
 		return nil, errors.New("nothing here has a block of the log, which hosts don't keep: give a sequencer's, a relay's or a history node's folder with --log")
@@ -169,6 +171,11 @@ func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 		if err := p.sealed.Refresh(ctx, true); err != nil {
 			return 0, err
 		}
+		if changed, err := p.cut(ctx); err != nil {
+			return 0, err
+		} else if changed {
+			continue
+		}
 		if changed, err := p.checkEdges(ctx); err != nil {
 			return 0, err
 		} else if changed {
@@ -179,6 +186,13 @@ func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 		} else if err != nil {
 			return 0, err
 		}
+		if changed, err := p.cut(ctx); err != nil { // the survivors may have led there
+			return 0, err
+		} else if changed {
+			continue
+		} else if !p.Until.IsZero() && !p.isCut {
+			return 0, p.notReached(ctx)
+		}
 		for _, ref := range p.sealed.Segments(0) {
 			if ref.Log != p.newLog {
 				p.certain = ref
@@ -187,6 +201,8 @@ func (p *plan) findEnd(ctx context.Context) (first entry.Position, err error) {
 		first, err = p.checkStarts(ctx)
 		gap, isGap := errors.AsType[*backup.GapError](err)
 		switch {
+		case isGap && p.isCut && !p.UntilGap:
+			return 0, fmt.Errorf(`can't go back to %v: %w. "weft backup list" shows how far back the backup reaches`, p.Until, err)
 		case !isGap || gap.After.LastBlock == 0:
 			return first, err
 		case !p.UntilGap:
@@ -253,6 +269,9 @@ func (p *plan) salvage(ctx context.Context) error {
 		if err := s.Seal(ctx, gap.First); err != nil {
 			return err
 		}
+	}
+	if p.isCut {
+		return nil
 	}
 	mayEnd = p.UntilGap
 	err := s.Seal(ctx, p.nextBlock())

@@ -81,6 +81,8 @@ type Options struct {
 	// stay down; there is no gain to measure. It is off because it loses saved transactions. Turn it on only once every
 	// surviving disk has been offered, and the gap remains. See journal/bug-16-recovery-ignores-survivors.md.
 	UntilGap bool
+	// Until, unless it is zero, ends the log early, as before a mistake. All that follows is given up.
+	Until Target
 	// JoinGaps takes the operator's word that what lies before a gap is of the same side of the log as what follows it, where no hashes show that.
 	// The same goes for a snapshot, a ledger or a host's store that no hash links to history.
 	// The recovered network's cluster file keeps that word.
@@ -196,7 +198,7 @@ func Run(ctx context.Context, b *backup.Backup, options Options) (*Result, error
 	if err != nil {
 		return nil, err
 	}
-	if !isSaved && !r.UntilGap {
+	if !isSaved && !r.UntilGap && !p.isCut {
 		if err := p.checkLateSurvivors(); err != nil {
 			return nil, err
 		}

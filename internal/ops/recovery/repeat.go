@@ -48,6 +48,9 @@ func (r *recovery) choose(ctx context.Context, id backup.Identity) (_ *plan, for
 	if err != nil {
 		return nil, former, nil, err
 	}
+	if p.isCut { // the operator has chosen the end
+		return p, former, tries, nil
+	}
 	if replaces, err := p.replaces(ctx, id); err != nil || replaces {
 		return p, former, tries, err
 	}

@@ -129,11 +129,7 @@ func (p *plan) readSnapshot(ctx context.Context, g entry.Group, position uint64)
 	if isWaiting := snapshot != p.Root().Numbered(backup.GroupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
 		p.snapshots[snapshot] = false
 	} else if _, read := p.snapshots[snapshot]; !read {
-		scratch := p.work.In("snapshot")
-		defer scratch.Remove()
-		if p.snapshots[snapshot], err = p.CopyOrMend(ctx, snapshot, scratch); p.snapshots[snapshot] {
-			p.origins[snapshot], err = store.OriginOf(scratch.FS, scratch.Path)
-		}
+		p.origins[snapshot], p.snapshots[snapshot], err = p.Examine(ctx, snapshot, p.work.In("snapshot"), p.CopyOrMend)
 	}
 	return p.snapshots[snapshot], err
 }

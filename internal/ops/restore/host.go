@@ -166,8 +166,12 @@ func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Gro
 	}
 	var unlinked error
 	position, err := backup.LastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
-		p.Log.Info("copying the snapshot", "group", g, "position", number)
 		snapshot := root.Snapshot(g, number)
+		// An uploaded snapshot has no results, so history must have them all.
+		if entry.Position(number) > p.End.Last && (snapshot.IsUploaded() || !p.GoesOn) {
+			return false, nil
+		}
+		p.Log.Info("copying the snapshot", "group", g, "position", number)
 		whole, err := p.CopyOrMend(ctx, snapshot, state)
 		if published := root.Snapshot(g, number); !whole && published != snapshot { // by a backup that runs beside this
 			whole, err = p.CopyOrMend(ctx, published, state)

@@ -135,7 +135,8 @@ type fact struct {
 	value common.Hash
 }
 
-func compareKeys(a, b entry.Key) int {
+// CompareKeys gives the order in which hosts keep them.
+func CompareKeys(a, b entry.Key) int {
 	return cmp.Or(a.Address.Cmp(b.Address), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Slot[:], b.Slot[:]))
 }
 
@@ -194,7 +195,7 @@ func (a *auditor) hostOf(address common.Address, at entry.Position) entry.Group 
 func (a *auditor) facts(at entry.Position) (of func(entry.Group) iter.Seq[fact]) {
 	changed, unchanged := a.changed(at), a.unchanged(at)
 	return func(g entry.Group) iter.Seq[fact] {
-		slices.SortFunc(changed[g], func(a, b fact) int { return compareKeys(a.key, b.key) })
+		slices.SortFunc(changed[g], func(a, b fact) int { return CompareKeys(a.key, b.key) })
 		return merge(append(unchanged[g], slices.Values(changed[g])))
 	}
 }
@@ -271,7 +272,7 @@ func (a *auditor) compareHost(ctx context.Context, host *peers.Member, at entry.
 			if a.inTransit(host.Group, key.Address, at) {
 				continue
 			}
-			for values++; more && compareKeys(want.key, key) < 0; want, more = nextFact() {
+			for values++; more && CompareKeys(want.key, key) < 0; want, more = nextFact() {
 				differs("lacks %v", want.key)
 			}
 			var value common.Hash

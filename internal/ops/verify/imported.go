@@ -138,7 +138,7 @@ func merge(streams []iter.Seq[fact]) iter.Seq[fact] {
 		defer stop()
 		other, more := next()
 		for f := range merge(streams[:len(streams)/2]) {
-			for ; more && compareKeys(other.key, f.key) < 0; other, more = next() {
+			for ; more && CompareKeys(other.key, f.key) < 0; other, more = next() {
 				if !yield(other) {
 					return
 				}

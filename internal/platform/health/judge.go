@@ -81,6 +81,7 @@ func (s *survey) report() *Report {
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
 	s.judgePlacement(r)
+	s.judgeBackup(r)
 	slices.SortStableFunc(r.Problems, WorstFirst)
 	for _, member := range s.members {
 		if err := s.failures[member.Name]; rpc.CodeOf(err) == rpc.Denied { // the other problems would only follow from that

@@ -27,6 +27,7 @@ func (r *Report) Print(w io.Writer, limit int) {
 		fmt.Fprintln(w, map[bool]string{true: "!!", false: " !"}[p.Severe], p.Text)
 	}
 	more(w, len(r.Problems)-limit, "problems")
+	fmt.Fprintln(w, r.Backup)
 
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()

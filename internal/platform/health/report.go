@@ -47,6 +47,7 @@ type Report struct {
 
 	Progress Progress `json:"progress"`
 	Versions Versions `json:"versions"`
+	Backup   *Backup  `json:"backup"` // nil if no history node knows of one
 
 	Problems  []Problem  `json:"problems"` // the worst first
 	Questions []Question `json:"questions,omitempty"`
