@@ -54,6 +54,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Rebuilding, voting and backups](rebuild.md)
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
 - [Recovering without a backup](recovery-without-a-backup.md), and asking where a recovery can't tell.
+- [Backups that hosts upload](uploaded-backups.md), and going back to a time.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 - [Splitting, removing and balancing groups](splitting-and-removing-groups.md)

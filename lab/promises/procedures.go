@@ -207,20 +207,23 @@ func (s *stage) backUp(ctx context.Context, schedule backup.Schedule) error {
 	return s.backup().Keep(ctx, operator, schedule)
 }
 
+func (s *stage) keepBackingUp(schedule backup.Schedule) (stop func()) {
+	var keeping sync.WaitGroup
+	running, cancel := context.WithCancel(s.ctx)
+	keeping.Go(func() {
+		if err := s.backUp(running, schedule); running.Err() == nil {
+			s.operated("K1", errors.Join(errors.New("it ended"), err), "the backup")
+		}
+	})
+	return func() { cancel(); keeping.Wait() }
+}
+
 func restores(s *stage) {
 	once, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	s.operated("K1", s.backUp(once, backup.Schedule{}), "one round of the backup")
 
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	running, stop := context.WithCancel(s.ctx)
-	defer stop()
-	keeping.Go(func() {
-		if err := s.backUp(running, backup.Schedule{Every: time.Hour}); running.Err() == nil {
-			s.operated("K1", errors.Join(errors.New("it ended"), err), "the backup")
-		}
-	})
+	defer s.keepBackingUp(backup.Schedule{Every: time.Hour})()
 	s.rest(12) // so that the snapshots are older than the retention
 	for i, g := range s.r.Perm(groups)[:3] {
 		s.restore(g, []float64{1, 13, 4}[i])

@@ -45,23 +45,27 @@ func (s *stage) loseTheLog(name string) {
 		s.do(launch.Wipe, lost...)
 		s.rest(2)
 		s.do(launch.Kill, all...)
-		if s.operated("K2", s.recoverInPlace(filepath.Join(s.dir, name)), f.What); s.ctx.Err() == nil {
+		if s.operated("K2", s.recoverWithoutBackup(filepath.Join(s.dir, name)), f.What); s.ctx.Err() == nil {
 			s.start(all...)
 		}
 	}, all...)
 }
 
+func (s *stage) recoverWithoutBackup(old string) error {
+	return s.recoverInPlace(old, filepath.Join(old, "backup"), recovery.Target{})
+}
+
 // recoverInPlace follows docs/recovery.md. It moves the surviving disks to a new folder, and puts the new network's files where the old network's were.
-func (s *stage) recoverInPlace(old string) error {
+func (s *stage) recoverInPlace(old, from string, until recovery.Target) error {
 	path := s.network.ClusterFile
 	if err := errors.Join(os.Mkdir(old, 0o755), os.Rename(filepath.Join(s.dir, "nodes"), filepath.Join(old, "nodes"))); err != nil {
 		return err
 	}
-	b, err := backup.OpenWith(filepath.Join(old, "backup"), path, slog.New(slog.DiscardHandler))
+	b, err := backup.OpenWith(from, path, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
-	options := recovery.Options{First: true, Logs: []backup.NodeFolder{{FS: vfs.Default, Dir: old}}}
+	options := recovery.Options{First: true, Until: until, Logs: []backup.NodeFolder{{FS: vfs.Default, Dir: old}}}
 	next := *recovery.WithNewestNodes(s.ctx, b, options)
 	result, err := recovery.Run(s.ctx, b, options)
 	if err != nil {

@@ -102,6 +102,10 @@ func TestOrdersExpireAmidFaults(t *testing.T) {
 	kept(t, performed(t, must(chosen("deadlines"))[0], 1, options{clients: clients{scale: 0.3}}))
 }
 
+func TestUploadsBringAGroupAndAnEarlierTimeBack(t *testing.T) {
+	kept(t, performed(t, must(chosen("uploads"))[0], 1, options{clients: clients{scale: 0.5}}))
+}
+
 // The record is of the form for separate machines. Its network has had another load before, and loses its leader meanwhile.
 func TestALoadOnANetworkThatOthersBreak(t *testing.T) {
 	n := testnet.Start(t, devnet.Config{Shape: cluster.Shape{Groups: 3, Replicas: 1, Gateways: 2}})

@@ -28,7 +28,7 @@ const (
 // its own position and every later one. For as long as it is kept, so are those snapshots, and Needs keeps that history.
 type Manifest struct {
 	Log uint64
-	// These three are the ledger's.
+	// Block and Position are the ledger's. Time is the first second that is wholly after that block.
 	Block    uint64
 	Position entry.Position
 	Time     time.Time
@@ -154,7 +154,7 @@ func (k *keeper) recordIfWhole(ctx context.Context) error {
 func (k *keeper) writeManifest(snapshots map[entry.Group]uint64) error {
 	l := k.LoadLedger(k.id)
 	head := l.Head
-	m := Manifest{Log: k.id.Log, Block: head.Block, Position: head.Position, Time: time.Unix(int64(head.Time), 0), Snapshots: snapshots, NeedsAfter: head.Position}
+	m := Manifest{Log: k.id.Log, Block: head.Block, Position: head.Position, Time: time.Unix(int64(head.Time)+1, 0), Snapshots: snapshots, NeedsAfter: head.Position}
 	for g, position := range snapshots {
 		m.NeedsAfter = min(m.NeedsAfter, l.IdleThrough(g, entry.Position(position)))
 	}

@@ -1,0 +1,3 @@
+# Backups that hosts upload
+
+To be measured.
