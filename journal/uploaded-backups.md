@@ -1,3 +1,57 @@
 # Backups that hosts upload
 
-To be measured.
+## The problem
+
+An operator's review timed `weft backup` at 100 MB/s: one process copied every group whole, in turn, to one folder. A second run with no
+transaction in between wrote all 263 MB again. For 8 TB that is 22 hours a round, and 12 more for `weft recover`, which read everything first.
+Only the newest snapshot was kept, nothing told its age, and `weft verify` needed the whole state in memory and history from the genesis.
+
+## What to upload
+
+| Option | Why not, or why |
+|---|---|
+| Pebble's new files, as TiKV does | Not built. Keys are hashes, so 1% of changes touch every table, and a compaction rewrites them all. Another replica has other files altogether, so each failover would cost a whole backup. And a store's files hold the retention's results, which history has already |
+| Chunks of the sorted records, named by their content | Not built. With one change in a hundred records, a chunk of even 100 records changes with a chance of 63% |
+| Records whose position is above the last backup's | Not built. It reads nothing back, but misses deleted keys once the retention has dropped their zeros, and owners and code have no position |
+| **The difference between the sorted records and the last backup, read back** | Chosen. It is exact whoever made the last backup. The read is needed anyway, since a backup counts only once its files are read through |
+
+The price is that each round reads the whole state, from the host's disk and from the store. So the bytes written follow the changes, and the time follows the size of one group.
+
+`store.Export` gives a checkpoint's records as if it were pruned to its own position. `platform/layers` stores the difference as a layer.
+A stack has at most 12 layers. The newest are merged first, and once the changes outweigh the first layer, all is uploaded again.
+
+**Parity.** All snapshots share the first layer, so one flipped bit there would end them all. Each 16 pieces have their XOR, and the next upload
+mends what it finds. A layer of one piece thus costs double. That is why pieces begin at 32 KiB, and grow to 2 MiB.
+
+**An uploaded snapshot is a folder `group-7-81234` like any other,** which holds only its description. So waiting for history, publishing, setting aside and the
+checks for forks are the old code. The whole copy stays for networks whose hosts can't reach the backup's disk, which every earlier command assumes.
+
+**It has no results,** so a restore uses it only once history has passed it. A copied snapshot can be used at once.
+
+**What may delete.** Only the command does, after a new snapshot of that group, and only in a directory whose random name is in its own folder.
+My first version swept before the upload. A store that was half copied would then have had its snapshots set aside, and the other half deleted, before anything replaced them.
+A recovered log takes new directories, so a rehearsal on a copy of the folder deletes nothing of the original's. The price is one whole upload after a recovery.
+
+## Going back to a time
+
+A manifest keeps a ledger, and names a snapshot of each group. `--until` writes the start of the segment that has the target as a segment of its own,
+and the plan then is that of a log which ended there. That segment has the old log's name, since its blocks are as they were. Under the new name, the recovery would call them unconfirmed.
+
+The cut is between blocks, so it gives up at most 100 ms more than a position asks for, and under a second more than a time does. A block's time is in whole seconds.
+A target that nothing follows is refused: to go on would hide that transactions before it are lost.
+
+## The backup's age
+
+The command may be dead, so it can't be the one to tell. History nodes keep a note, which has the time from which the backup is overdue. So one alert fits every schedule.
+
+## Verifying one group
+
+It restores the snapshot in a scratch folder, runs history's records on it, and checks each input from that group against the replayed state.
+Then it compares every host's digests and keys, page by page. A scan of 20 GB can outlast the retention, so it replays further whenever a host has pruned the position.
+It runs Weft's own EVM, and trusts the snapshot. So it finds a wrong disk, a wrong input or a wrong order, but not a fault that is in every run.
+
+## What still goes through one process
+
+- **The ledger:** every sender's nonce and all code, in memory, and written whole in each round. Each restore reads it too. It grows with senders and code, not with slots.
+- **History,** unless that is in a bucket.
+- The folder itself can't be a bucket: a recovery and a sequencer's restore write to it, and rely on its lock and on renaming.

@@ -21,7 +21,7 @@ func TestAnExportedStoreGoesOnLikeItsOriginal(t *testing.T) {
 				must(t, s.Prune(m.through/2))
 			}
 			oldest := m.through
-			unconfirmed := m.grow(m.IntN(20)*int(seed%2))
+			unconfirmed := m.grow(m.IntN(20) * int(seed%2))
 			if must(t, s.Apply(unconfirmed, m.through)); len(unconfirmed) == 0 {
 				oldest = m.through
 			}

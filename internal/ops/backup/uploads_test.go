@@ -204,7 +204,9 @@ func TestANetworkGoesBackToBeforeAMistake(t *testing.T) {
 			// All up to the head is in earlier seconds than the target, and all of the target's second is given up.
 			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1350 * time.Millisecond)))
 			target, early := recovery.Target{Time: time.Now()}, head.Position
-			if head, err = r.Operator.Latest(t.Context()); by == "position" {
+			if head, err = r.Operator.Latest(t.Context()); err != nil {
+				t.Fatal(err)
+			} else if by == "position" {
 				target = recovery.Target{Position: head.Position}
 			}
 			counts := map[entry.Position]common.Hash{}
