@@ -35,6 +35,7 @@ var (
 type token struct {
 	position entry.Position
 	balances []uint32
+	empties  bool // one payment in ten takes all that its sender has
 }
 
 func balanceOf(holder uint64) entry.Key {
@@ -51,13 +52,16 @@ func (t *token) pay(n int, holder func() uint64) []protocol.Result {
 	for i := range results {
 		t.position++
 		o := &entry.Outcome{Position: t.position, Verdict: entry.Committed}
-		for range 2 {
-			h := holder()
-			o.Changes = append(o.Changes, entry.Change{Key: balanceOf(h), Before: word(uint64(t.balances[h])), After: word(uint64(t.position))})
-			t.balances[h] = uint32(t.position)
+		for side := range 2 {
+			h, after := holder(), uint32(t.position)
+			if t.empties && side == 0 && t.position%10 == 0 {
+				after = 0
+			}
+			o.Changes = append(o.Changes, entry.Change{Key: balanceOf(h), Before: word(uint64(t.balances[h])), After: word(uint64(after))})
+			t.balances[h] = after
 		}
 		o.Logs = []entry.Log{{Address: o.Changes[0].Key.Address, Topics: []common.Hash{{1}, o.Changes[0].Key.Slot, o.Changes[1].Key.Slot}, Data: o.Changes[0].After[:]}}
-		results[i] = protocol.Result{Record: protocol.Record{Position: t.position, Hash: balanceOf(-uint64(t.position)).Slot}, Outcome: o}
+		results[i] = protocol.Result{Record: protocol.Record{Position: t.position, Hash: balanceOf(-uint64(t.position)).Slot}, Outcome: o, Payer: 1}
 	}
 	return results
 }
@@ -100,7 +104,7 @@ func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 
 // BenchmarkToken takes a store with one token's balances, and follows payments between its holders. Use -benchtime 4000000x.
 func BenchmarkToken(b *testing.B) {
-	run := func(name string, holder func() uint64) {
+	run := func(name string, empties bool, holder func() uint64) {
 		b.Run(name, func(b *testing.B) {
 			if b.N < atOnce {
 				return
@@ -108,12 +112,15 @@ func BenchmarkToken(b *testing.B) {
 			fs := &countedFS{FS: vfs.Default}
 			s, t := openToken(b, fs)
 			defer s.Close()
+			t.empties = empties
 			follow(b, fs, s, func() []protocol.Result { return t.pay(atOnce, holder) })
 		})
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	run("zipf", rand.NewZipf(random, 1.01, 1, uint64(*holders-1)).Uint64)
-	run("uniform", func() uint64 { return random.Uint64N(uint64(*holders)) })
+	run("zipf", false, rand.NewZipf(random, 1.01, 1, uint64(*holders-1)).Uint64)
+	uniform := func() uint64 { return random.Uint64N(uint64(*holders)) }
+	run("uniform", false, uniform)
+	run("emptying", true, uniform)
 }
 
 // BenchmarkRecorded follows the results of a real host again and again. In each lap, the keys that are written only once are others.
@@ -171,7 +178,8 @@ func BenchmarkRecorded(b *testing.B) {
 	})
 }
 
-const atOnce = 1000
+// atOnce is what a host gets in 40 ms.
+const atOnce = 5000
 
 // follow reads the keys that each result changes, as witnesses do, on four goroutines. Then it applies the results. It syncs and prunes
 // as a host would at 130,000 a second, if it kept results for 40 seconds. Its figures are for each result, and the CPU's includes spills and compactions.
@@ -182,6 +190,7 @@ func follow(b *testing.B, fs *countedFS, s *store.Store, next func() []protocol.
 	began, allocated, makingAllocs := processCPU(), allocations(), uint64(0)
 	fs.written.Store(0)
 	fs.reads.Store(0)
+	slowReads := probe(s)
 	b.ResetTimer()
 	for done := 0; done < b.N; done += atOnce {
 		runtime.LockOSThread()
@@ -216,6 +225,7 @@ func follow(b *testing.B, fs *countedFS, s *store.Store, next func() []protocol.
 		b.ReportMetric(float64(total)/float64(b.N), unit)
 	}
 	b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+	b.ReportMetric(slowReads().Seconds()*1e3, "read-p99-ms")
 	b.ReportMetric(float64(s.DiskBytes()>>20), "disk-MiB")
 }
 
@@ -243,12 +253,32 @@ func openToken(b *testing.B, fs vfs.FS) (*store.Store, *token) {
 	return s, t
 }
 
+// probe reads one key a thousand times a second, beside all else. What it returns ends that, and gives the 99th percentile.
+func probe(s *store.Store) func() time.Duration {
+	var isOver atomic.Bool
+	var waits []time.Duration
+	var prober sync.WaitGroup
+	prober.Go(func() {
+		for ; !isOver.Load(); time.Sleep(time.Millisecond) {
+			start := time.Now()
+			_, _ = s.Get(balanceOf(0), entry.Forever) // the others' reads are checked
+			waits = append(waits, time.Since(start))
+		}
+	})
+	return func() time.Duration {
+		isOver.Store(true)
+		prober.Wait()
+		slices.Sort(waits)
+		return waits[len(waits)*99/100]
+	}
+}
+
 // readChanged checks that each key is as the store's last Apply left it, if the value shows that.
 func readChanged(b *testing.B, s *store.Store, results []protocol.Result) {
 	end, _ := s.Position()
 	for _, r := range results {
 		for _, c := range r.Outcome.Changes {
-			isKnown := *recorded == "" && c.Before.Cmp(word(uint64(end))) <= 0 // a token's balance is its writer's position
+			isKnown := *recorded == "" && c.Before != word(0) && c.Before.Cmp(word(uint64(end))) <= 0 // a token's balance is its writer's position
 			if value, err := s.Get(c.Key, entry.Forever); err != nil || isKnown && value != c.Before {
 				b.Errorf("a value is %x and not %x: %v", value, c.Before, err)
 				return
