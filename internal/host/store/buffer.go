@@ -17,7 +17,7 @@ const (
 	writeBytes = 224
 	// A store that nobody reads keeps a spill's keys at hand only if they are so few. Apply then checks most of them again.
 	fewWrites = 1 << 12
-	// Work on all of a spill's keys lets readers in after so many.
+	// Work on many keys lets others have the lock after so many.
 	keysPerLock = 256
 )
 
@@ -27,6 +27,7 @@ const (
 // a hot key enters it again with every Apply, and each read and write walks a skip list.
 // The results that are not yet spilled are in the head.
 type buffer struct {
+	// mu need only be read-held to add to cached, which has locks of its own. So readers do not stop each other.
 	mu sync.RWMutex
 	// active has the writes since the last spill began. frozen has that spill's, and is nil once it has written them.
 	active, frozen *generation
@@ -51,11 +52,15 @@ func sortKeyOf(address *common.Address, slot *common.Hash) uint64 {
 	return uint64(address[18])<<56 | uint64(address[19])<<48 | binary.BigEndian.Uint64(slot[:])>>16
 }
 
-// absorb takes over what an Apply changed.
+// absorb takes over what an Apply changed. Readers may see some keys before the others, as each has its earlier versions.
 func (b *buffer) absorb(writes *writeSet) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range writes.count {
+		if i%keysPerLock == keysPerLock-1 {
+			b.mu.Unlock()
+			b.mu.Lock()
+		}
 		k := writes.at(i)
 		if len(k.versions) == 0 {
 			continue
@@ -108,8 +113,8 @@ func (b *buffer) isChanged(key *entry.Key) bool {
 
 // cache remembers what was read from the database, unless it may have changed since the ticket was given.
 func (b *buffer) cache(key *entry.Key, hash uint64, v version, ticket uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	b.mu.RLock()
+	defer b.mu.RUnlock()
 	if ticket == b.spills && !b.has(key, hash) {
 		b.cached.add(key, hash, v)
 	}
@@ -130,13 +135,13 @@ func (b *buffer) freeze(end entry.Position) *writeSet {
 // cacheFrozen keeps the newest versions of a spill's writes at hand, now that the database has them. Only that spill calls it.
 func (b *buffer) cacheFrozen() {
 	for first := 0; first < b.frozen.count; first += keysPerLock {
-		b.mu.Lock()
+		b.mu.RLock()
 		for i := first; i < min(first+keysPerLock, b.frozen.count); i++ {
 			if k := b.frozen.at(i); b.active.find(&k.key, k.hash) == nil {
 				b.cached.add(&k.key, k.hash, k.newest)
 			}
 		}
-		b.mu.Unlock()
+		b.mu.RUnlock()
 	}
 }
 
@@ -144,7 +149,8 @@ func (b *buffer) cacheFrozen() {
 func (b *buffer) dropFrozen() {
 	b.mu.Lock()
 	written := b.frozen
-	b.frozen, b.cached.added = nil, 0
+	b.frozen = nil
+	b.cached.added.Store(0)
 	b.spills++
 	b.mu.Unlock()
 	written.recycle()

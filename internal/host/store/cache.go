@@ -3,6 +3,8 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"weft.dev/weft/internal/model/entry"
@@ -23,14 +25,16 @@ const (
 // A keyCache has the newest versions of some keys, since a look-up in Pebble takes 10 to 30 µs even from memory.
 // It grows with its contents, and then drops keys at random. It has no pointers for the collector to follow.
 // A Go map would have to be emptied when it is full, or be kept twice.
+// Its find and add may be called side by side, but not beside remove.
 type keyCache struct {
 	mostKeys int
-	added    int // since the last spill
+	added    atomic.Int64 // since the last spill
 	shards   [cacheShards]cacheShard
 }
 
 // A cacheShard has no sets, or a power of two.
 type cacheShard struct {
+	sync.Mutex
 	tags [][setPlaces]uint16 // 0 for a free place
 	sets [][setPlaces]cachedKey
 	keys int
@@ -61,6 +65,8 @@ func (c *keyCache) locate(key *entry.Key, hash uint64) (s *cacheShard, set, i in
 }
 
 func (c *keyCache) find(key *entry.Key, hash uint64) (version, bool) {
+	c.shards[hash%cacheShards].Lock()
+	defer c.shards[hash%cacheShards].Unlock()
 	if s, set, i := c.locate(key, hash); i >= 0 {
 		return s.sets[set][i].version, true
 	}
@@ -74,11 +80,12 @@ func (c *keyCache) remove(key *entry.Key, hash uint64) {
 }
 
 func (c *keyCache) add(key *entry.Key, hash uint64, v version) {
+	s := &c.shards[hash%cacheShards]
+	s.Lock()
+	defer s.Unlock()
 	c.remove(key, hash)
-	s, _, _ := c.place(hash)
 	places := setPlaces * len(s.sets)
-	c.added++
-	allowed := min(max(placesPerAdded*c.added, quietPlaces), c.mostKeys)
+	allowed := min(max(placesPerAdded*int(c.added.Add(1)), quietPlaces), c.mostKeys)
 	if isCrowded := 4*s.keys >= 3*places; isCrowded && 2*places*cacheShards <= allowed {
 		c.grow(s)
 	}
@@ -98,11 +105,11 @@ func (c *keyCache) put(k *cachedKey, hash uint64) {
 }
 
 func (c *keyCache) grow(s *cacheShard) {
-	old, sets := *s, max(2*len(s.sets), 1)
-	*s = cacheShard{tags: make([][setPlaces]uint16, sets), sets: make([][setPlaces]cachedKey, sets)}
-	for set := range old.sets {
-		for i, tag := range old.tags[set] {
-			if k := &old.sets[set][i]; tag != 0 {
+	tags, sets := s.tags, s.sets
+	s.tags, s.sets, s.keys = make([][setPlaces]uint16, max(2*len(sets), 1)), make([][setPlaces]cachedKey, max(2*len(sets), 1)), 0
+	for set := range sets {
+		for i, tag := range tags[set] {
+			if k := &sets[set][i]; tag != 0 {
 				c.put(k, hashOf(&k.key))
 			}
 		}
