@@ -64,6 +64,14 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	defer s.leave()
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if err := s.apply(results, through); err != nil {
+		return err
+	}
+	return s.spillIfFull()
+}
+
+// apply holds s.writing throughout.
+func (s *Store) apply(results []protocol.Result, through entry.Position) error {
 	h := *s.head.Load()
 	if err := h.advance(results, through); err != nil {
 		return err
@@ -76,7 +84,10 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	w := &s.scratch
 	w.reset()
 	s.owners.applying.empty()
-	defer func() { clear(w.results) }()
+	defer func() { clear(w.results); s.owners.fetched = nil }()
+	if err := s.fetchOwners(results); err != nil {
+		return err
+	}
 	for i := range results {
 		if err := s.add(&results[i]); err != nil {
 			return err
@@ -91,7 +102,7 @@ func (s *Store) Apply(results []protocol.Result, through entry.Position) error {
 	s.head.Store(&h)
 	s.unsaved = true
 	s.inEpoch += len(results)
-	return s.spillIfFull()
+	return nil
 }
 
 func (h *head) advance(results []protocol.Result, through entry.Position) error {

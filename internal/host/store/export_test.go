@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"weft.dev/weft/internal/model/entry"
 )
 
 // ForgetOwners leaves a store as the first release would have: with state, and no record of any owner.
@@ -15,3 +17,6 @@ func ForgetOwners(s *Store) error {
 	}
 	return err
 }
+
+// DropZero is the step of Prune for one key that was zero when an expired epoch ended.
+func DropZero(s *Store, key entry.Key) error { return s.dropZero(newestKey(nil, &key)) }

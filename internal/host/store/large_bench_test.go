@@ -3,6 +3,7 @@ package store_test
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"runtime"
@@ -110,9 +111,8 @@ func BenchmarkToken(b *testing.B) {
 				return
 			}
 			fs := &countedFS{FS: vfs.Default}
-			s, t := openToken(b, fs)
+			s, t := openToken(b, fs, empties)
 			defer s.Close()
-			t.empties = empties
 			follow(b, fs, s, func() []protocol.Result { return t.pay(atOnce, holder) })
 		})
 	}
@@ -229,25 +229,36 @@ func follow(b *testing.B, fs *countedFS, s *store.Store, next func() []protocol.
 	b.ReportMetric(float64(s.DiskBytes()>>20), "disk-MiB")
 }
 
-// openToken returns a store in which every holder has a balance of 1, and whose caches are empty.
-func openToken(b *testing.B, fs vfs.FS) (*store.Store, *token) {
+// openToken returns a store in which every holder has a balance of 1, and whose caches are empty. If payments are to empty them, two teams own those.
+func openToken(b *testing.B, fs vfs.FS, empties bool) (*store.Store, *token) {
 	dir, options := b.TempDir(), store.Options{CacheBytes: *cacheMiB << 20}
 	s, err := store.Open(fs, dir, options)
 	must(b, err)
 	must(b, s.Apply([]protocol.Result{{Outcome: new(entry.Outcome)}}, 0))
-	t, starts := &token{balances: slices.Repeat([]uint32{1}, *holders)}, make([][2]uint64, *holders)
+	t, starts := &token{balances: slices.Repeat([]uint32{1}, *holders), empties: empties}, make([][2]uint64, *holders)
 	for h := range starts {
 		slot := balanceOf(uint64(h)).Slot
 		starts[h] = [2]uint64{binary.BigEndian.Uint64(slot[:]), uint64(h)}
 	}
 	slices.SortFunc(starts, func(a, b [2]uint64) int { return cmp.Compare(a[0], b[0]) })
 	for table := range slices.Chunk(starts, 1<<19) {
+		if empties {
+			results := make([]protocol.Result, len(table))
+			for i := range results {
+				t.position++
+				o := &entry.Outcome{Position: t.position, Verdict: entry.Committed, Changes: []entry.Change{{Key: balanceOf(table[i][1]), After: word(1)}}}
+				results[i] = protocol.Result{Record: protocol.Record{Position: t.position}, Outcome: o, Payer: uint16(1 + i%2)}
+			}
+			must(b, s.Apply(results, t.position))
+			continue
+		}
 		must(b, s.Preload(b.Context(), func(yield func(entry.Key, common.Hash) bool) {
 			for i := 0; i < len(table) && yield(balanceOf(table[i][1]), word(1)); i++ {
 			}
 		}))
 	}
-	must(b, s.Close())
+	t.position += atOnce - t.position%atOnce
+	must(b, errors.Join(s.Apply(nil, t.position), s.Close()))
 	s, err = store.Open(fs, dir, options)
 	must(b, err)
 	return s, t

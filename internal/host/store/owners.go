@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -21,8 +22,12 @@ import (
 // A key's owner is in the key's own record or, if it has none, is its contract's usual owner. So an overwrite costs nothing, and
 // neither does a contract that one team pays for. Which owner is usual is up to each store: it changes no key's owner.
 
-// maxCachedContracts comes to about 2 MB.
-const maxCachedContracts = 1 << 16
+const (
+	// maxCachedContracts comes to about 2 MB.
+	maxCachedContracts = 1 << 16
+	// An Apply reads the records of the keys that it clears so many at a time, if they are at least as many.
+	ownersAtOnce = 16
+)
 
 // A contractOwners says how a contract's owners are stored. All balances count as the contract entry.Pooled.
 // A contract without a record is as the zero value says.
@@ -50,6 +55,7 @@ type owners struct {
 	unspilled ownerRecords
 	frozen    ownerRecords                      // of the spill under way, which reads them without the lock
 	contracts map[common.Address]contractOwners // a cache, which has all of unspilled and frozen
+	fetched   map[entry.Key]keyOwner            // what the database had as the Apply under way began
 
 	credits    map[creditor]credit // all
 	lastCredit entry.Position      // the highest in credits
@@ -71,6 +77,53 @@ func (r *ownerRecords) empty() {
 	clear(r.contracts)
 	clear(r.keys)
 	clear(r.credits)
+}
+
+// fetchOwners reads ahead the records that trackOwners will need for these results. Each may be on the disk, and one by one they would hold up a busy store.
+// A spill may end meanwhile, but it changes only records that ownerOf finds in frozen first.
+func (s *Store) fetchOwners(results []protocol.Result) error {
+	var keys []entry.Key
+	for i := range results {
+		changes := Effects(&results[i])
+		for j := range changes {
+			if c := &changes[j]; c.After == zero && c.Before != zero && c.Key.IsClearable() && s.owners.contracts[c.Key.Contract()].mixed {
+				if _, changed := s.owners.changed(&c.Key); !changed {
+					keys = append(keys, c.Key)
+				}
+			}
+		}
+	}
+	if len(keys) < ownersAtOnce {
+		return nil
+	}
+	found := make([]keyOwner, len(keys))
+	var readers errgroup.Group
+	for first := range ownersAtOnce {
+		readers.Go(func() (err error) {
+			for i := first; i < len(keys) && err == nil; i += ownersAtOnce {
+				found[i], err = s.storedKeyOwner(&keys[i])
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	s.owners.fetched = make(map[entry.Key]keyOwner, len(keys))
+	for i, key := range keys {
+		s.owners.fetched[key] = found[i]
+	}
+	return nil
+}
+
+// changed returns a key's record if the database may lack its last change.
+func (o *owners) changed(key *entry.Key) (record keyOwner, found bool) {
+	for _, records := range [...]*ownerRecords{&o.applying, &o.unspilled, &o.frozen} {
+		if record, found = records.keys[*key]; found {
+			break
+		}
+	}
+	return record, found
 }
 
 // trackOwners notes in s.owners.applying what a result fills and clears. Its Moved must have their Before.
@@ -218,14 +271,11 @@ func (s *Store) ownerOf(key *entry.Key) (keyOwner, error) {
 	if err != nil || !contract.mixed {
 		return keyOwner{owner: contract.usual}, err
 	}
-	record, changed := s.owners.applying.keys[*key]
-	if !changed {
-		record, changed = s.owners.unspilled.keys[*key]
+	record, found := s.owners.changed(key)
+	if !found {
+		record, found = s.owners.fetched[*key]
 	}
-	if !changed {
-		record, changed = s.owners.frozen.keys[*key]
-	}
-	if !changed {
+	if !found {
 		record, err = s.storedKeyOwner(key)
 	}
 	if err != nil || !record.recorded {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -225,4 +226,50 @@ func TestLargeSpillsAgreeWithAModel(t *testing.T) {
 	for seed := range uint64(2) {
 		agreeWithAModel(t, seed, openSmall)
 	}
+}
+
+func TestManyKeysThatAreClearedAtOnceAreCreditedToTheirOwners(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	steps := slices.Concat(changing(1, 1, 0, 1, 7), changing(2, 1, 1, 0, 7), changing(3, 100, 0, 1, 8))
+	must(t, errors.Join(s.Apply([]protocol.Result{{Outcome: new(entry.Outcome)}}, 0), s.Apply(steps, 3), s.Sync()))
+	// Some of the keys whose owners are read ahead get another owner in the same Apply, and keep it.
+	steps = slices.Concat(changing(4, 100, 1, 0, 9), changing(5, 30, 0, 1, 7), changing(6, 20, 1, 0, 9))
+	must(t, errors.Join(s.Apply(steps, 6), s.Sync()))
+	owners, err := s.Owners([]entry.Key{{Address: common.Address{1}, Slot: word(25)}})
+	if got := credits(s); err != nil || owners[0] != 7 || len(got) != 2 || got["team 7"] != 21*entry.KeyBytes || got["team 8"] != 100*entry.KeyBytes {
+		t.Fatalf("the credits are %v, and a key is team %v's: %v", got, owners, err)
+	}
+}
+
+// The spill reaches the database just after pruning has begun to look the key up.
+func TestPruningKeepsAKeyThatASpillIsFillingAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var onRead atomic.Pointer[func()]
+		disk := newSlowDisk()
+		s := openSmall(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				if do := onRead.Swap(nil); do != nil {
+					(*do)()
+				}
+			}
+			return nil
+		})))
+		must(t, errors.Join(s.Apply(slices.Concat(changing(1, 1, 0, 1, 0), changing(2, 1, 1, 0, 0)), 2), s.Prune(2), s.Sync()))
+		must(t, s.Apply(changing(3, 40, 0, 1, 0), 3))
+		release := disk.holdSpill(t, s)
+		defer release()
+		before, _ := s.Bytes()
+		onRead.Store(new(func() {
+			go release()
+			for now := before; now == before; now, _ = s.Bytes() {
+				runtime.Gosched()
+			}
+		}))
+		must(t, store.DropZero(s, entry.Key{Address: common.Address{1}}))
+		onRead.Store(nil)
+		release()
+		if page, err := s.Scan(&protocol.ScanRequest{At: 3}); err != nil || len(page.Keys) != 40 {
+			t.Fatalf("the state is %v: %v", page, err)
+		}
+	})
 }
