@@ -20,3 +20,6 @@ func ForgetOwners(s *Store) error {
 
 // DropZero is the step of Prune for one key that was zero when an expired epoch ended.
 func DropZero(s *Store, key entry.Key) error { return s.dropZero(newestKey(nil, &key)) }
+
+// Spills counts those that have reached the database.
+func Spills(s *Store) uint64 { return s.buffer.spillCount() }

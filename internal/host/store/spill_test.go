@@ -47,6 +47,7 @@ type slowDisk struct {
 	vfs.FS
 	released atomic.Pointer[chan struct{}]
 	waiting  atomic.Bool
+	failure  error // of the table that has waited
 }
 
 func newSlowDisk() *slowDisk {
@@ -56,6 +57,7 @@ func newSlowDisk() *slowDisk {
 			d.waiting.Store(true)
 			<-*released
 			d.waiting.Store(false)
+			return d.failure
 		}
 		return nil
 	})
@@ -258,10 +260,11 @@ func TestPruningKeepsAKeyThatASpillIsFillingAgain(t *testing.T) {
 		must(t, s.Apply(changing(3, 40, 0, 1, 0), 3))
 		release := disk.holdSpill(t, s)
 		defer release()
-		before, _ := s.Bytes()
+		before := store.Spills(s)
+		disk.failure = syscall.ENOSPC // a batch, unlike a table, does not wait for the read that is held up
 		onRead.Store(new(func() {
 			go release()
-			for now := before; now == before; now, _ = s.Bytes() {
+			for store.Spills(s) == before {
 				runtime.Gosched()
 			}
 		}))
@@ -270,6 +273,27 @@ func TestPruningKeepsAKeyThatASpillIsFillingAgain(t *testing.T) {
 		release()
 		if page, err := s.Scan(&protocol.ScanRequest{At: 3}); err != nil || len(page.Keys) != 40 {
 			t.Fatalf("the state is %v: %v", page, err)
+		}
+	})
+}
+
+// The second spill is too large to be cached, so the cache must not get the first one's values.
+func TestAFullBufferWaitsForTheLastSpillAndOverridesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newSlowDisk()
+		s := openSmall(t, disk)
+		must(t, s.Apply(changing(1, 40, 0, 1, 0), 1))
+		release := disk.holdSpill(t, s)
+		defer release()
+		applied := make(chan error, 1)
+		go func() { applied <- s.Apply(changing(2, 5000, 1, 2, 0), 2) }()
+		if synctest.Wait(); len(applied) > 0 {
+			t.Fatal("the buffer has no bound")
+		}
+		release()
+		must(t, errors.Join(<-applied, s.Sync()))
+		if value, err := s.Get(entry.Key{Address: common.Address{1}}, 2); err != nil || value != word(2) {
+			t.Fatalf("%x, %v", value, err)
 		}
 	})
 }
