@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -54,6 +55,13 @@ func (c *clients) withDeadline(tx *evm.Tx) *evm.Tx {
 		c.deadlines[tx] = pick(c.w, []entry.Deadline{{Block: last.Block + 1}, {Block: last.Block + 2}, {Block: last.Block + 1 + c.w.rand.Uint64N(8)}, {Time: last.Time + 1}})
 	}
 	return tx
+}
+
+// spoilOrder often has an order's first attempt claim too little gas, which makes it void. Only a retry can expire, and few transactions need one.
+func (w *world) spoilOrder(a *finish.Attempt) {
+	if a.Deadline.IsSet() && w.mispredictions > 0 && w.log.attempts[a.Tx.Hash] == nil && w.chance(0.5) {
+		a.GasClaim = 1
+	}
 }
 
 // checkDeadlines demands that a transaction is saved before a deadline with which it was sent, and that this binds all its attempts.

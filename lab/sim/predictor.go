@@ -132,6 +132,7 @@ func (p *predictor) mispredict(run *predict.Run) {
 // spoilInput now and then changes the predicted value of a slot that an attempt writes, on its way to the finisher.
 // By then the attempt's maker has compared its prediction with the witnesses, and can't mend it.
 func (p *predictor) spoilInput(a *finish.Attempt) {
+	p.w.spoilOrder(a)
 	for i := range a.Inputs {
 		if c := &a.Claims[i]; c.Kind == entry.Storage && c.Write && p.w.chance(p.w.mispredictions/float64(len(a.Inputs))) {
 			a.Inputs = slices.Clone(a.Inputs)

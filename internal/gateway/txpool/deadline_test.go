@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -45,18 +47,28 @@ func TestATransactionThatIsNotSavedByItsDeadlineIsRefused(t *testing.T) {
 	}
 }
 
-// The gateway has yet to hear of the block that is too late, so only the log can tell.
+// Some are on their way to the log as their block ends, so only the log can tell that they are late.
 func TestTheLogEnforcesADeadlineThatItsGatewayHasNotSeenPass(t *testing.T) {
-	for name, isHot := range map[string]bool{"submitted": false, "offered": true} {
+	for name, to := range map[string]common.Address{"submitted": addressIn(1, "quiet"), "offered": hot} {
 		t.Run(name, func(t *testing.T) {
 			n := startHot(t, setup{})
-			tx := n.newAccount().into(1, 0)
-			if isHot {
-				tx = n.newAccount().call(0, hot, nil)
+			var all []*submission
+			for range 150 {
+				all = append(all, n.gateways[0].takeBy(n.inBlocks(1), n.newAccount().call(0, to, nil)))
+				n.pass(ms)
 			}
-			late := n.gateways[0].takeBy(n.inBlocks(1), tx)
-			n.now += entry.BlockInterval
-			late.isRefused(time.Second, "deadline passed")
+			refused := 0
+			for _, s := range all {
+				if s.await(time.Second); s.err != nil {
+					s.isRefused(0, "deadline passed")
+					refused++
+				} else if s.runs(0); s.result.Place.Block >= s.request.RunBy.Block {
+					t.Errorf("it ran in block %d, with the deadline %+v", s.result.Place.Block, s.request.RunBy)
+				}
+			}
+			if refused == 0 || refused == len(all) {
+				t.Errorf("%d of %d were refused", refused, len(all))
+			}
 			n.isLeftEmpty()
 		})
 	}
