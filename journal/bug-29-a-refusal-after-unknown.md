@@ -152,3 +152,6 @@ The memory of unanswered transactions, like those of signers and of gaps, was bo
 ## Left to try
 A reviewer saw that a gateway could ask before it submits any unsent job that is older than 0.5 s, which would cover a cut that has healed. That was worked through, and not built, for lack of time.
 A job would hold its run and its credit with the lane while it asks, so one slow gateway might slow every other's backlog. That has not been measured.
+
+## A way round it
+A send may now have [a deadline](deadlines-and-replacement.md), which gives a submission the time that the argument above says it lacks. Each refusal says whether it is final.
