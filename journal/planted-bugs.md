@@ -40,3 +40,9 @@ So about a third of the CPU is saved. Each of the 13 catchers that run nodes cau
 ## A catcher's first failure
 Half an hour later, "a host answers from an old disk" no longer failed its catcher, in 12 runs of 12. The fix of bug 266 had added another guard: a host waits until a relay has confirmed its store.
 The planted bug now removes that too, and is caught in 20 runs of 20. On real processes, such a miss had looked like chance.
+
+## Five that two runs had hidden
+With forerunners and second runs, a wrong finisher is nearly always outvoted, and a pruned writer nearly always told by forerunners. The simulation's faults were too short to get past that.
+"An input that is not to be had is taken from its witness" went uncaught for seven minutes, until CI's limit. Four more were not reported in their first 80 seeds or so, or only as another failure.
+Now one storm in five has a fault for half of its time (`planLastingFault`): a finisher's machine that computes wrongly, or no forerunners, no settlements and relays that have pruned.
+The five are caught at seeds 6, 5, 13, 61 and 13. "One run is enough" and "two runs on one machine are enough" show first as a wrong sender, since [the same panel](signers.md) checks that.

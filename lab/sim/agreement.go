@@ -115,7 +115,7 @@ func (n *node) misread(raw []byte) *evm.Tx {
 		return nil
 	}
 	tx, err := evm.Check(raw, chainID)
-	if err != nil || !n.getsWrong(entry.Position(tx.Hash[0])) || tx.Hash[1]%4 != 0 {
+	if err != nil || !n.getsWrong(entry.Position(tx.Hash[0])) || tx.Nonce > 0 && tx.Hash[1]%4 != 0 {
 		return nil
 	}
 	list := tx.Authorities(chainID)
@@ -126,6 +126,16 @@ func (n *node) misread(raw []byte) *evm.Tx {
 	}
 	tx.Delegations = entry.NewDelegations(false, list)
 	return tx
+}
+
+// checkSender takes each new entry. The replay at the end would find a wrong sender too, but the true one's later nonces never get that far.
+func (w *world) checkSender(e *entry.Entry) {
+	if w.wrong.machine == "" {
+		return
+	}
+	if tx, err := evm.Check(e.Raw, chainID); err == nil && tx.From != e.Sender {
+		failf("P2: entry %d has the sender %v, but %v has signed it", e.Position, e.Sender, tx.From)
+	}
 }
 
 // doTask has a gateway's core recover some signers wrongly.

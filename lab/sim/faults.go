@@ -51,7 +51,31 @@ func (w *world) planFaults() {
 		for at := 500 * ms; w.report.Seed%16 == 3 && at < busyTime; at += time.Second {
 			w.schedule(at, w.delayCopies)
 		}
+		w.planLastingFault()
 	}
+}
+
+// planLastingFault gives some storms a fault that lasts. As short ones, these seldom meet the few entries on which they could do harm.
+func (w *world) planLastingFault() {
+	var renew func()
+	switch seed := w.report.Seed; {
+	case seed%8 == 5 && !w.prunes:
+		finisher := pick(w, w.predictors).node
+		renew = func() { w.miscomputeOn(finisher, 3) }
+	case seed%8 == 6 && w.prunes: // finishers must borrow their writers, which relays then say that they have pruned
+		renew = func() {
+			w.weather.notes.lost, w.weather.errors = 1, 0.3
+			for _, f := range w.forerunners {
+				f.crash()
+			}
+		}
+	default:
+		return
+	}
+	for at := time.Duration(0); at < busyTime/2; at += 500 * ms {
+		w.schedule(at, renew)
+	}
+	w.schedule(busyTime/2, func() { w.weather.notes.lost, w.weather.errors = 0, 0 })
 }
 
 // heal ends every fault. Clocks stay as wrong as they are.

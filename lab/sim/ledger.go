@@ -80,6 +80,7 @@ func (w *world) logged(by *sequencer, proposal []byte, b *entry.Batch) {
 		w.mark("entry", e.Position, "nonce", e.Nonce, "of", e.Sender, "groups", e.Groups, e.Hash)
 		if !e.IsStep() {
 			w.attempted(e)
+			w.checkSender(e)
 			if len(l.attempts[e.Hash]) == 1 && isCrowded(proposal) {
 				w.mark("crowded log takes a transaction", e.Position)
 				l.certain = append(l.certain, e.Position)

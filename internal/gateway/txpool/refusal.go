@@ -52,8 +52,7 @@ func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job
 		case j.signers.IsWrong():
 			p.wake(j)
 			return
-		case err == nil && j.sender.free == 0 && !j.signers.IsRight(): // the log may have been asked about the wrong account
-			p.signers.Ask(&j.signers, j.client.id, j.tx)
+		case err == nil && j.sender.free == 0 && !p.confirmsSigners(j): // the log may have been asked about the wrong account
 			j.signers.Await(func() { conclude(nil) })
 			return
 		case err == nil && (j.exposure == saved || j.sender.free > j.tx.Nonce):

@@ -403,9 +403,15 @@ func (p *Pool) isAddressSure(s *sender) bool {
 		return true
 	}
 	j := s.first()
-	if p.signers.Ask(&j.signers, j.client.id, j.tx); j.signers.IsWrong() && j.state.isWaiting() {
+	if j.signers.IsWrong() && j.state.isWaiting() {
 		p.wake(j)
 	}
+	return p.confirmsSigners(j)
+}
+
+// confirmsSigners reports whether another machine has done so, and asks one if none has been asked.
+func (p *Pool) confirmsSigners(j *job) bool {
+	p.signers.Ask(&j.signers, j.client.id, j.tx)
 	return j.signers.IsRight()
 }
 

@@ -113,3 +113,20 @@ func TestAWrongSettlementStopsItsSourceUntilItIsCleared(t *testing.T) {
 		t.Errorf("the cleared gateway is refused: %v", err)
 	}
 }
+
+func TestAWrongSettlementOfTwoRunsStopsBothNodes(t *testing.T) {
+	if clocktest.Run(t, TestAWrongSettlementOfTwoRunsStopsBothNodes) {
+		return
+	}
+	c := nodetest.New(t, cluster.Shape{Sequencers: 3, Gateways: 2, Replicas: 3})
+	c.StartAll(cluster.Sequencer, roles.Run)
+	c.StartAll(cluster.Host, roles.Run)
+	w := &watched{c, t, health.NewMonitor(c.Dial(certs.Operator)), c.Dial("gateway-0")}
+	w.until("a leader", func(r *health.Report) bool { return r.Leader != "" })
+	wrong := entry.Outcome{Position: w.attempt(0), Verdict: entry.Committed, GasUsed: 21_000, Digest: 1}
+	settlement := wrong.Settlement(common.Address{1}, 0)
+	settlement.Second = entry.NodeIDOf("gateway-1")
+	w.submit(&protocol.SubmitRequest{Settled: []entry.Settlement{settlement}})
+	w.says(true, "gateway-0 is in quarantine", "position 1")
+	w.says(true, "gateway-1 is in quarantine", "position 1")
+}
