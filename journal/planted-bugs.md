@@ -43,6 +43,7 @@ The planted bug now removes that too, and is caught in 20 runs of 20. On real pr
 
 ## Five that two runs had hidden
 With forerunners and second runs, a wrong finisher is nearly always outvoted, and a pruned writer nearly always told by forerunners. The simulation's faults were too short to get past that.
-"An input that is not to be had is taken from its witness" went uncaught for seven minutes, until CI's limit. Four more were not reported in their first 80 seeds or so, or only as another failure.
+"An input that is not to be had is taken from its witness" went uncaught for seven minutes, until CI's limit. Four more were not reported in their first 80 to 110 seeds, or only as another failure.
 Now one storm in five has a fault for half of its time (`planLastingFault`): a finisher's machine that computes wrongly, or no forerunners, no settlements and relays that have pruned.
 The five are caught at seeds 6, 5, 13, 61 and 13. "One run is enough" and "two runs on one machine are enough" show first as a wrong sender, since [the same panel](signers.md) checks that.
+Two others, a wrong replay that passes for final and a previous verdict that is not compared, no longer reach a client. The second run outvotes them, so they now expect an objection to a node whose machine is sound.
