@@ -106,6 +106,9 @@ func (p *Pool) offer(j *job) {
 	}
 	for i := range o.Keys {
 		o.Keys[i] = j.prepared.Claim(i)
+		if known := &j.prepared.Reads[i].Known; !known.Hot && known.Value != known.Witness.Value {
+			o.Newer = append(o.Newer, protocol.NewerValue{Key: uint32(i), Value: known.Value, AsOf: known.ValueAt})
+		}
 	}
 	if j.prepared.IsAstray { // it shows nothing of what the gateway would have claimed
 		o.Run = protocol.RunSummary{}
@@ -114,6 +117,7 @@ func (p *Pool) offer(j *job) {
 	// Others may be about to use a contract's variables, and two lanes would spoil each other's chains.
 	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
 	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
+	o.Stays = j.staysHere
 	if o.Run.Gas != 0 && !j.staysHere { // its own lane does not see the calls whose keys it may move
 		o.Run.Shape, o.Skips = j.nature.shape, p.permits.Tell(j.nature.shape)
 	}
@@ -478,6 +482,9 @@ func (p *Pool) returned(j *job, r *protocol.Returned) {
 	case protocol.OverBudget:
 		j.nature.heavy = true
 		j.nature.setbacks++
+		p.tryAgain(j)
+	case protocol.Contended:
+		j.nature.hot = true
 		p.tryAgain(j)
 	case protocol.CodeMissing:
 		p.sendCode(j, r.Code)

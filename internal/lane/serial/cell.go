@@ -158,6 +158,9 @@ func (l *Lane) absorb(j *job) {
 		}
 		l.takeWitness(c, *w, j.gateway)
 	}
+	for _, newer := range o.Newer {
+		l.learn(o.cells[newer.Key], newer.Value, newer.AsOf)
+	}
 }
 
 func (l *Lane) witnessArrived(k *entry.Key, tag uint64, w entry.Witness) {

@@ -1,10 +1,13 @@
 package serial
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/entry"
@@ -55,6 +58,9 @@ func (l *Lane) Decode(offered *protocol.Offered) (*Offer, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(offered.Newer, func(v protocol.NewerValue) bool { return int(v.Key) >= len(offered.Keys) }) {
+		return nil, errors.New("an offer has a value of a key that it lacks")
 	}
 	tx.Hash, tx.Delegations = offered.Hash, offered.Delegations
 	o := &Offer{Offered: *offered, Tx: tx, family: protocol.FamilyOf(tx.Data)}
@@ -228,8 +234,12 @@ func (l *Lane) stepAside(j *job, fetches []*fetch.Fetch) {
 	l.fetcher.Await(fetches, func() { l.admit(j) })
 }
 
-// listenEvery is how often a job that waits for a write looks for it.
-const listenEvery = time.Millisecond
+const (
+	// listenEvery is how often a job that waits for a write looks for it.
+	listenEvery = time.Millisecond
+	// A sender with leastBurst jobs has a burst.
+	leastBurst = 4
+)
 
 // awaitsWrite reports true, and has a job that has left the queue wait, if the log has a write of one of its keys whose value the map lacks.
 // Its attempt might be void, and so might all that is built on that. A job waits only once.
@@ -238,7 +248,7 @@ func (l *Lane) awaitsWrite(j *job) bool {
 		return false
 	}
 	for _, c := range j.watched {
-		if writer := entry.Position(c.claimedAt.Load()); writer > c.baseAt && c.last == nil && writer > l.log.Recent && c.strand() == nil && c.key.Kind != entry.Code {
+		if writer := entry.Position(c.claimedAt.Load()); writer > c.baseAt && c.last == nil && writer > l.log.Recent && c.strand() == nil && c.key.Kind != entry.Code && l.isWorthAWait(j, c) {
 			l.Counts.Listened++
 			j.stage, j.hasListened = deferred, true
 			l.listen(j, c, writer, l.clock.Now()+l.log.Overdue())
@@ -246,6 +256,16 @@ func (l *Lane) awaitsWrite(j *job) bool {
 		}
 	}
 	return false
+}
+
+// isWorthAWait weighs a wait for a key's value against the chance of a void. A job with others behind it would keep them all waiting, and
+// a long burst meets several such writes in turn. So it waits only for a key that may well decide its other keys. A payee's balance is none.
+func (l *Lane) isWorthAWait(j *job, c *cell) bool {
+	if j.sender.jobs.Len() < leastBurst || !j.Run.Succeeded || cache.IsVariable(&c.key) || l.steering.isInDebt(c.key.Address) {
+		return true
+	}
+	code := entry.Key{Address: c.key.Address, Kind: entry.Code}
+	return l.config.Cache.Look(&c.key, c.tag).Misleading || l.config.Cache.Look(&code, l.config.Cache.Tag(&code)).Hot
 }
 
 func (l *Lane) listen(j *job, c *cell, writer entry.Position, until time.Duration) {

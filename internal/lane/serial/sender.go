@@ -119,6 +119,9 @@ func (l *Lane) takeTurn(j *job) bool {
 	case j.Term < l.log.Lane.Term, l.hasMoved(j): // in a later term another lane probably has it, and a second attempt would spoil this chain
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
+	case l.isOutOfPlace(j):
+		l.giveBack(j, protocol.Contended, nil)
+		return false
 	case nonce < s.next && j.Replaces == 0 && !j.Insists:
 		l.giveBack(j, protocol.NonceTaken, nil)
 		return false
@@ -135,6 +138,12 @@ func (l *Lane) takeTurn(j *job) bool {
 		s.isWaiting, l.senders.waiting = true, append(l.senders.waiting, waitingSender{s, s.movedAt + l.log.Overdue()})
 	}
 	return false
+}
+
+// isOutOfPlace reports whether a job that has stayed in its gateway's lane has turned out to share its keys with others' calls.
+// Those go to another lane. Each attempt here would spoil that lane's chain, and no hold here could stop it.
+func (l *Lane) isOutOfPlace(j *job) bool {
+	return j.Stays && l.log.Lane.Node != l.config.Name && (j.voids > 0 || j.rounds >= roundsToHold)
 }
 
 // wake looks at a job again if it is early. It may be nil.

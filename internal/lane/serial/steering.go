@@ -96,6 +96,11 @@ func (s *steering) isLoose(contract common.Address) bool {
 	return ok && a.(*account).credit.Load() > s.penalty/looseShare
 }
 
+func (s *steering) isInDebt(contract common.Address) bool {
+	a, ok := s.accounts.Load(contract)
+	return ok && a.(*account).credit.Load() < 0
+}
+
 func (s *steering) charge(contract common.Address, cost int64) {
 	if a := s.open(contract); a != nil && a.credit.Load() > -s.penalty {
 		a.credit.Add(-max(cost, 1))

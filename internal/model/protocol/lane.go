@@ -34,6 +34,7 @@ type Offered struct {
 	Sender common.Address
 	Raw    []byte
 	Keys   entry.Claims // in the order in which the gateway's run used them
+	Newer  []NewerValue // of those that are not hot
 	Run    RunSummary
 	Skips  Skips // of its shape, since the pool's last such offer
 	// Elsewhere has the Skips that the pool has told other lanes of since its last offer to this one.
@@ -60,6 +61,16 @@ type Offered struct {
 	Admitted *Addition
 	Payer    Payer          // for its submissions
 	Deadline entry.Deadline // likewise
+
+	// Stays means that it is for its gateway's own lane, only because it follows its sender's nonce before.
+	Stays bool `msg:"-"`
+}
+
+// A NewerValue is what a key has been given since its witness. The lane has heard that too, but its cache may have forgotten it.
+type NewerValue struct {
+	Key   uint32 // an index into Keys
+	Value common.Hash
+	AsOf  entry.Position
 }
 
 // A RunSummary is the rest of a gateway's run. By that the lane learns whether such runs' claims would have been right.
@@ -162,6 +173,7 @@ const (
 	KeyRevoked                  // the log has turned it down as Revoked
 	NextBlock                   // the log has turned it down as BlockFull
 	AuthorityHeld               // the log has turned it down as NonceHeld
+	Contended                   // it Stays, but others write its keys
 )
 
 // Returned says that the lane will make no further attempt at an offer.

@@ -11997,6 +11997,80 @@ func (z MovesRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *NewerValue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Key"
+	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o = msgp.AppendUint32(o, z.Key)
+	// string "Value"
+	o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+	o = msgp.AppendBytes(o, (z.Value)[:])
+	// string "AsOf"
+	o = append(o, 0xa4, 0x41, 0x73, 0x4f, 0x66)
+	o = msgp.AppendUint64(o, uint64(z.AsOf))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NewerValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Key":
+			z.Key, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "Value":
+			bts, err = msgp.ReadExactBytes(bts, (z.Value)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		case "AsOf":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AsOf")
+					return
+				}
+				z.AsOf = entry.Position(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NewerValue) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint32Size + 6 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *NoncesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -12493,8 +12567,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -12503,6 +12577,14 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Newer)))
+	for za0003 := range z.Newer {
+		o, err = z.Newer[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Newer", za0003)
+			return
+		}
 	}
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
@@ -12514,11 +12596,11 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Skips.Calls)
 	o = msgp.AppendUint32(o, z.Skips.Voids)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
-	for za0003 := range z.Elsewhere {
+	for za0004 := range z.Elsewhere {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Elsewhere[za0003].Contract)[:])
-		o = msgp.AppendUint32(o, z.Elsewhere[za0003].Calls)
+		o = msgp.AppendBytes(o, (z.Elsewhere[za0004].Contract)[:])
+		o = msgp.AppendUint32(o, z.Elsewhere[za0004].Calls)
 	}
 	o, err = z.Delegations.MarshalMsg(o)
 	if err != nil {
@@ -12567,8 +12649,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 25 {
-		err = msgp.ArrayError{Wanted: 25, Got: zb0001}
+	if zb0001 != 26 {
+		err = msgp.ArrayError{Wanted: 26, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12596,19 +12678,37 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Newer")
+		return
+	}
+	if cap(z.Newer) >= int(zb0002) {
+		z.Newer = (z.Newer)[:zb0002]
+	} else {
+		z.Newer = make([]NewerValue, zb0002)
+	}
+	for za0003 := range z.Newer {
+		bts, err = z.Newer[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newer", za0003)
+			return
+		}
+	}
 	bts, err = z.Run.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Run")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Skips")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
 		return
 	}
 	z.Skips.Calls, bts, err = msgp.ReadUint32Bytes(bts)
@@ -12621,36 +12721,36 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Skips", "Voids")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Elsewhere")
 		return
 	}
-	if cap(z.Elsewhere) >= int(zb0003) {
-		z.Elsewhere = (z.Elsewhere)[:zb0003]
+	if cap(z.Elsewhere) >= int(zb0004) {
+		z.Elsewhere = (z.Elsewhere)[:zb0004]
 	} else {
-		z.Elsewhere = make([]SteadyWrites, zb0003)
+		z.Elsewhere = make([]SteadyWrites, zb0004)
 	}
-	for za0003 := range z.Elsewhere {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0004 := range z.Elsewhere {
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Elsewhere", za0003)
+			err = msgp.WrapError(err, "Elsewhere", za0004)
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 			return
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Elsewhere[za0003].Contract)[:])
+		bts, err = msgp.ReadExactBytes(bts, (z.Elsewhere[za0004].Contract)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Elsewhere", za0003, "Contract")
+			err = msgp.WrapError(err, "Elsewhere", za0004, "Contract")
 			return
 		}
-		z.Elsewhere[za0003].Calls, bts, err = msgp.ReadUint32Bytes(bts)
+		z.Elsewhere[za0004].Calls, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Elsewhere", za0003, "Calls")
+			err = msgp.WrapError(err, "Elsewhere", za0004, "Calls")
 			return
 		}
 	}
@@ -12700,13 +12800,13 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Replaces")
 			return
 		}
-		z.Replaces = entry.Position(zb0005)
+		z.Replaces = entry.Position(zb0006)
 	}
 	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -12738,14 +12838,14 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Admitted == nil {
 			z.Admitted = new(Addition)
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Admitted")
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 			return
 		}
 		z.Admitted.StateBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -12775,7 +12875,11 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offered) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (16 + (20 * (msgp.ByteSize)) + msgp.Uint32Size)) + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Raw) + z.Keys.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Newer {
+		s += z.Newer[za0003].Msgsize()
+	}
+	s += z.Run.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (16 + (20 * (msgp.ByteSize)) + msgp.Uint32Size)) + z.Delegations.Msgsize() + msgp.BytesPrefixSize + len(z.Verified) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Admitted == nil {
 		s += msgp.NilSize
 	} else {

@@ -1,0 +1,87 @@
+package txpool_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+
+	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+)
+
+// farSlot is where a contract with namespaced storage might count. No gateway can tell it from an element of a mapping.
+const farSlot = 1 << 40
+
+// farMint is mint with its counter there, and its items behind that.
+func farMint() []byte {
+	p := program.New().Push(farSlot).Op(vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1).Push(farSlot).Op(vm.SSTORE)
+	return p.Push(farSlot).Op(vm.ADD, vm.CALLER, vm.SWAP1, vm.SSTORE).Bytes()
+}
+
+// countInNamedSlot adds one to the slot that the call's data names.
+func countInNamedSlot() *program.Program {
+	return program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.CALLDATALOAD, vm.SSTORE)
+}
+
+// The second gateway has not heard that the drop has begun, and keeps a buyer's mints in its own lane.
+func TestMintsThatStayedAtTheirGatewayJoinTheOthersAfterOneVoid(t *testing.T) {
+	drop := addressIn(0, "drop")
+	n := start(t, setup{gateways: 2, forerunners: true, contracts: map[common.Address]cluster.Account{drop: {Code: farMint()}}})
+	late, buyer := n.gateways[1], n.newAccount()
+	late.holdAnswers[updates] = true
+	all := n.load("crowd", 2000, 200*ms, drop, firstGateway)
+	for nonce := range uint64(4) {
+		all = append(all, late.take(buyer.call(nonce, drop, nil)))
+	}
+	all = append(all, n.load("crowd", 2000, 500*ms, drop, firstGateway)...)
+	atMost(n, "the longest wait", longestOf(all), 2*promptly)
+	if late.Counts().Stayed == 0 {
+		t.Error("none stayed")
+	}
+	atMost(n, "holds in the gateway's own lane", late.ownLane.Counts.Holds, 0)
+}
+
+// Each payee has just been paid through the second gateway, which is slow to settle that.
+func TestABurstDoesNotWaitForEachPayeesBalanceInTurn(t *testing.T) {
+	const payments = 40
+	token := addressIn(0, "token")
+	n := start(t, setup{gateways: 2, forerunners: true, contracts: map[common.Address]cluster.Account{token: {Code: countInNamedSlot().Bytes()}}})
+	slow, exchange := n.gateways[1], n.newAccount()
+	slow.take(n.newAccount().call(0, token, word(farSlot-1).Bytes())).runs(promptly)
+	slow.holdAnswers[submissions], n.logReachesHosts = true, time.Second
+	for i := range payments {
+		slow.take(n.newAccount().call(0, token, word(farSlot+i).Bytes()))
+	}
+	n.until("they are saved", promptly, func() bool { return len(n.log) == 1+payments })
+	n.pass(4 * hop)
+
+	var burst []*submission
+	for i := range payments {
+		burst = append(burst, n.gateways[0].take(exchange.call(uint64(i), token, word(farSlot+i).Bytes())))
+	}
+	atMost(n, "the longest wait", longestOf(burst), promptly)
+	atMost(n, "voids", n.voids(), 0)
+}
+
+// A buyer's count of items names the slot of its next. The gateway's witness of that count is older than its last write.
+func TestTheLaneTakesAValueThatItsCacheLacksFromTheOffer(t *testing.T) {
+	shop := addressIn(0, "shop")
+	code := countInNamedSlot().Op(vm.CALLER, vm.SWAP1, vm.SSTORE)
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{shop: {Code: code.Bytes()}}})
+	buy := func() { n.gateways[0].take(n.newAccount().call(0, shop, word(farSlot).Bytes())).runs(time.Second) }
+	buy()
+	n.heat(entry.Key{Address: shop, Kind: entry.Code})
+	n.pass(promptly)
+	n.lane.cache = cache.New(n.lane.cache.Seed, lru.NewSizeConstrainedCache[common.Hash, []byte](1<<20))
+	n.lane.restartWith(3)
+	n.pass(200 * ms) // until it has heard the sequencers
+	buy()
+	if n.lane.Counts.Finished != 1 || n.voids() > 0 {
+		t.Errorf("%d voids, and the lane's counts are %+v", n.voids(), n.lane.Counts)
+	}
+}
