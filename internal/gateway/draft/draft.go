@@ -5,6 +5,8 @@
 package draft
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/attempt/predict"
 	"weft.dev/weft/internal/evm"
@@ -21,6 +23,8 @@ type Draft struct {
 	IsHot, NeedsFetch bool         // some read is, or does
 	IsAstray          bool         // once it is to be offered: its run has made a wrong guess, or an assumption
 	accesses          []evm.Access // memory for its run
+
+	HotAsOf entry.Position // the newest of the hot values that its run took, or 0
 }
 
 // A Read is how a run came by the value of one of its accesses.
@@ -33,6 +37,13 @@ type Read struct {
 	NeedsFetch bool
 	Site       cache.Site  // of the guess, until it has been trained
 	Known      cache.Known // at the last look, which may be the worker's
+}
+
+// WasEmptyThen reports whether the run guessed that a key was empty, and the key has been written since the hot values that the run took.
+// The guess was then probably right, as that of the next item's slot is. Another run would only find the next key taken.
+func (d *Draft) WasEmptyThen(i int) bool {
+	r := &d.Reads[i]
+	return r.Guessed && d.Run.Result.Accesses[i].Before == common.Hash{} && d.HotAsOf != 0 && r.Known.Writer > d.HotAsOf
 }
 
 // Claim returns that of one of a draft's accesses, which has just been inspected.

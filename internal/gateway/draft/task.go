@@ -106,6 +106,9 @@ func (w *Worker) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
 		value, r.Site = guesser.Guess(k, &r.Known)
 	}
 	r.IsAssumed = w.task.Assumptions.raise(tag, &value)
+	if r.Known.Hot && k.Kind != entry.Code {
+		d.HotAsOf = max(d.HotAsOf, r.Known.ValueAt)
+	}
 	d.IsHot, d.NeedsFetch = d.IsHot || r.Known.Hot, d.NeedsFetch || r.NeedsFetch
 	return value
 }

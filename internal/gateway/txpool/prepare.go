@@ -155,15 +155,16 @@ func (p *Pool) inspect(j *job) findings {
 			f.fetches = append(f.fetches, p.fetcher.Want(&access.Key, after))
 			continue
 		}
-		if r.Site != 0 {
+		wasFilled := isForLane && d.WasEmptyThen(i)
+		if r.Site != 0 && !wasFilled {
 			p.cache.Train(r.Site, known.Value)
-			r.Site = 0
 		}
+		r.Site = 0
 		switch {
 		case known.Value == access.Before:
 		case r.IsAssumed:
 			f.assumes = true
-		case !r.Guessed:
+		case !r.Guessed, wasFilled:
 			f.overtaken = true
 		case f.astrayAt < 0:
 			f.astrayAt, f.lastWrong = i, i
