@@ -85,3 +85,23 @@ func TestTheLaneTakesAValueThatItsCacheLacksFromTheOffer(t *testing.T) {
 		t.Errorf("%d voids, and the lane's counts are %+v", n.voids(), n.lane.Counts)
 	}
 }
+
+// Each mint's slot is taken by the time that its gateway has the witness.
+func TestAGatewayRunsAContendedMintOnce(t *testing.T) {
+	n := startHot(t, setup{gateways: 2, logTakes: 4 * ms})
+	all := n.load("client", 4000, 200*ms, hot, inTurn)
+	longestOf(all)
+	atMost(n, "the gateways' runs", int(n.counts().Runs), len(all)*11/10)
+}
+
+// The plain calls are ready at once, while the mints between them wait for their witnesses.
+func TestABurstWithSomeHotCallsGoesThroughOneLane(t *testing.T) {
+	n := startHot(t, setup{logTakes: 4 * ms})
+	g, a, plain := n.gateways[0], n.newAccount(), addressIn(1, "plain")
+	g.take(a.call(0, plain, nil)).runs(promptly)
+	var burst []*submission
+	for nonce := uint64(1); nonce < 60; nonce += 2 {
+		burst = append(burst, g.take(a.call(nonce, hot, nil)), g.take(a.call(nonce+1, plain, nil)))
+	}
+	atMost(n, "the longest wait", longestOf(burst), promptly)
+}

@@ -117,7 +117,7 @@ func (p *Pool) offer(j *job) {
 	// Others may be about to use a contract's variables, and two lanes would spoil each other's chains.
 	writesVariable := func(c entry.Claim) bool { return c.Write && cache.IsVariable(&c.Key) }
 	j.staysHere = j.mayStayHere() && !slices.ContainsFunc(o.Keys, writesVariable)
-	o.Stays = j.staysHere
+	o.Stays, j.sender.goesAway = j.staysHere, j.sender.goesAway || !j.staysHere
 	if o.Run.Gas != 0 && !j.staysHere { // its own lane does not see the calls whose keys it may move
 		o.Run.Shape, o.Skips = j.nature.shape, p.permits.Tell(j.nature.shape)
 	}

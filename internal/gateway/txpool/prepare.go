@@ -258,6 +258,7 @@ func (p *Pool) advancePrepared(j *job) {
 	}
 	j.nature.hot = j.nature.hot || f.hot != 0 || f.written != 0 && s.listened
 	forLane := j.isForLane()
+	j.sender.goesAway = j.sender.goesAway || forLane && j.nature.hot // later nonces may be offered while it waits for its witnesses
 	needsCredit := forLane || j.nature.isPaced
 	if !needsCredit || j.nature.isPaced && !j.holdsTurn() { // an earlier run may have had no shape
 		p.returnCredit(j)

@@ -60,6 +60,7 @@ type sender struct {
 
 	fast     bool    // two of its nonces have come closer together than nonceEvery each
 	reach    float64 // as of movedAt. See isTooEarly
+	goesAway bool    // one of its jobs is, or was, for a lane that the sequencers name
 	isStuck  bool    // the lane has waited in vain for one of its nonces, and next has not grown since
 	earliest uint64  // no job that waits for its nonce has one between next and this
 	furthest uint64  // the search for a job to displace begins here, so that it does not pass the same ones again and again
@@ -197,6 +198,7 @@ func (s *sender) outrunsLog() bool {
 
 // mayStayHere reports whether the gateway's own lane can predict a job that is for a lane. That is so if only its sender's chain
 // takes it there, and all of that chain is at this gateway. After a gap, the nonces meet in the lane that the sequencers name.
+// They do so too once any link needs that lane, since each change of lane costs the chain a trip to the log.
 func (j *job) mayStayHere() bool {
 	if n := &j.nature; n.hot || n.reserved || n.heavy || j.exposure != unsent {
 		return false
@@ -204,8 +206,7 @@ func (j *job) mayStayHere() bool {
 	s := j.sender
 	chain := s.jobs.From(s.next)
 	isWhole := len(chain) > 0 && chain[len(chain)-1].tx.Nonce-s.next == uint64(len(chain)-1)
-	isAway := func(other *job) bool { return other.state == atLane && !other.staysHere }
-	return isWhole && !slices.ContainsFunc(s.jobs.Last(0, j.tx.Nonce), isAway)
+	return isWhole && !s.goesAway
 }
 
 // isTooEarly reports whether the job has to wait here for its nonce.

@@ -63,7 +63,7 @@ type Offered struct {
 	Deadline entry.Deadline // likewise
 
 	// Stays means that it is for its gateway's own lane, only because it follows its sender's nonce before.
-	Stays bool `msg:"-"`
+	Stays bool
 }
 
 // A NewerValue is what a key has been given since its witness. The lane has heard that too, but its cache may have forgotten it.

@@ -12567,8 +12567,8 @@ func (z *OfferRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendUint64(o, z.Ticket)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
@@ -12638,6 +12638,7 @@ func (z *Offered) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Deadline")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stays)
 	return
 }
 
@@ -12649,8 +12650,8 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 26 {
-		err = msgp.ArrayError{Wanted: 26, Got: zb0001}
+	if zb0001 != 27 {
+		err = msgp.ArrayError{Wanted: 27, Got: zb0001}
 		return
 	}
 	z.Ticket, bts, err = msgp.ReadUint64Bytes(bts)
@@ -12869,6 +12870,11 @@ func (z *Offered) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Deadline")
 		return
 	}
+	z.Stays, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stays")
+		return
+	}
 	o = bts
 	return
 }
@@ -12885,7 +12891,7 @@ func (z *Offered) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Int64Size + msgp.BoolSize
 	}
-	s += z.Payer.Msgsize() + z.Deadline.Msgsize()
+	s += z.Payer.Msgsize() + z.Deadline.Msgsize() + msgp.BoolSize
 	return
 }
 
