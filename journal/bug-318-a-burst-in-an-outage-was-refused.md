@@ -25,4 +25,4 @@ With the fix, `overload` kept its promises with seed 5 and `-strict`, in one run
 On the scripted network, a burst of 700 dear calls had 378 refused with no outage at all, 377 after one of 0.2 s, and 388 after 0.5 s. After 1, 2 and 4 s it had none refused.
 So what is refused after an outage of under a second is the burst's own overload. A chain of nonces had 271, 277 and 394 refused.
 
-At the very edge the outage does decide. A chain of 318 calls runs whole without one, and loses its end after one of 0.5 s: `TestAShortOutageGetsNoneOfADearChainRefused` is expected to fail. No fix was built for that.
+At the very edge the outage does decide. A chain of 318 calls runs whole without one, and loses its end after one of 0.5 s: `TestAShortOutageGetsNoneOfADearChainRefused` is expected to fail. The edge has been at 366 to 374 calls since [a gateway runs such a call once](awkward-traffic.md), and the test now sends 370. No fix was built for that.

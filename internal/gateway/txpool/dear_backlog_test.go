@@ -193,7 +193,7 @@ func TestAShortOutageGetsNoneOfADearChainRefused(t *testing.T) {
 			n.down[0] = outage > 0
 			a := n.newAccount()
 			var all []*submission
-			for nonce := range uint64(318) {
+			for nonce := range uint64(370) {
 				all = append(all, n.gateways[0].take(a.call(nonce, dearMint, nil)))
 			}
 			n.pass(outage)

@@ -1,0 +1,27 @@
+# The awkward traffic, and bursts
+
+## The problem
+On workloads that it was not tuned to, the faster design was much worse than the third release on three kinds: bundles with one paymaster, drops that begin cold, and makers who cancel and replace.
+We wrote `full-bundles`, `cold-drops` and `makers` from those descriptions. `weft bench` now also times a sender's bursts apart from the others, since they decide `peak`'s p99.
+
+## How we looked
+Real networks on shared cores showed only noise. So we gave the pool's scripted network the workloads' real bytecode and load: three gateways, a lane with six workers, two forerunners,
+7 ms for the log, 4 ms for a witness, hosts 10 ms behind, and 0.2 ns for each unit of gas. It has no limit of cores but the lane's, so it shows waits, and not ceilings.
+It gave `nft-drops` at 10,000 tx/s a p99 of 1.2 to 2.2 s, where real processes gave 2.4 s. [The harness](patches/scripted-workloads.patch) is a patch.
+
+## Five causes
+Each row adds one change to those above it. These are single runs of the scripted network, which repeats itself.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| **Two lanes fought for a drop.** Before a contract is hot, a buyer's two mints stay in the gateway's own lane. Once void there, they were tried there again, spoiled the named lane's chain, and ended with a reservation that stopped all mints for 0.7 s | That lane returns such a job after one void, or when it would need a hold | `nft-drops`: p50 433 ms, p99 1,232 | 21 and 48 |
+| **A burst waited for each payee.** A job waits for the value of another node's write, and all its sender's later nonces wait behind it. A long burst met several such writes in turn | A sender with four jobs waits only for a fixed variable, or for a key or contract that has misled the lane | `exchange-safes`: bursts' p50 22 ms, p99 34 | 14 and 18 |
+| **The lane's cache had forgotten a write.** Its table drops the oldest of four in a bucket. An offer's witness may be 1.6 s old, so the lane took a buyer's old count of items. That mint was void, and so were the 200 in flight behind it | An offer brings the newer values that its gateway has of keys that are not hot | `cold-drops`: 1,002 voids in 40,000; p99 51 ms | 9 voids; 38 ms |
+| **Every mint was run and fetched twice or more.** The gateway guessed that the next item's slot is empty, and the witness, 4 ms later, said that it is taken | A key that has been written since the run's hot values shows no wrong guess, and trains none | `cold-drops`: 2.6 runs at gateways, p50 20 ms. `order-books`: 2.5 runs | 1.3 runs, 17 ms; 1.7 runs |
+| **A burst changed lanes at every few nonces.** At one gateway, an exchange's plain withdrawals stayed in its own lane while the hot ones went to the named one. Each change cost a trip to the log | Once any call of a sender is hot, none stays | `peak` at one gateway: bursts' p99 294 ms | 29 ms |
+
+## Wrong guesses
+- We expected bundles to be worst, and had designed a repair that shifts a deposit by a difference in place of running the chain again. The lane's own benchmark does show five runs for each bundle, but its stand-in gateways assume no counts. On real processes the limit was [the forerunners' rehearsals](forerunners.md).
+- We expected a burst to wait for credit or for its sender's reach. One of 256 nonces was prepared within 4 to 30 ms even at one gateway. Its time went in the waits above.
+- We took the recurring voids for gifts that had passed the lane by. They had no writer from outside at all, and began just when the lane first dropped its old cells.
+- To have the lane fetch a witness again when a fingerprint differs would need no bytes. But a run that has guessed wrong sends no fingerprints, and that was most mints.
