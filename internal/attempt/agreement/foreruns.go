@@ -139,9 +139,12 @@ func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Cas
 		if l.hear(sent, now, hasFailed); hasFailed {
 			reply = &protocol.RunsReply{Runs: slices.Repeat([]protocol.Forerun{{State: protocol.RunSkipped}}, len(cases))}
 		}
-		if isPrompt := now-sent.sentAt <= p.caller.Patience(); !isPrompt {
+		switch {
+		case hasFailed || reply.IsCold:
+			l.behindAt = now
+		case now-sent.sentAt > p.caller.Patience():
 			l.noteLate(now)
-		} else if slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }) {
+		case slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }):
 			l.behindAt = 0
 		}
 		for i, c := range cases {

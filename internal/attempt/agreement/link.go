@@ -52,7 +52,7 @@ type link struct {
 	pause, probeAt time.Duration
 
 	// These are a forerunner's.
-	behindAt time.Duration // 0 unless it has been late, and given no prompt answer since
+	behindAt time.Duration // 0 unless it has been late, down or cold, and given no prompt answer since
 	wanted   []protocol.WantedRun
 	wanting  []*Case // for each of those
 }

@@ -71,7 +71,9 @@ func (g *graph) add(nodes []node, earlier *window) {
 		nodes = nodes[len(turn):]
 		var hasWriters [perTurn]bool
 		for i := range turn {
-			hasWriters[i] = turn[i].findWriters(earlier)
+			if hasWriters[i] = turn[i].findWriters(earlier); !hasWriters[i] {
+				earlier.noteStranded(time.Duration(g.now.Load()))
+			}
 		}
 		g.mu.Lock()
 		for i := range turn {

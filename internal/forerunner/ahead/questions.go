@@ -52,7 +52,7 @@ func (qs *questions) answer(w *window, now time.Duration) (next time.Duration) {
 			continue
 		}
 		qs.awaited -= len(q.wanted)
-		q.reply(w.tell(q.wanted))
+		q.reply(w.tell(q.wanted, now))
 	}
 	clear(qs.open[len(open):])
 	qs.open = open
@@ -88,8 +88,8 @@ func (w *window) stateOf(p entry.Position) protocol.RunState {
 	return w.get(p).state()
 }
 
-func (w *window) tell(wanted []protocol.WantedRun) *protocol.RunsReply {
-	reply, size := &protocol.RunsReply{Runs: make([]protocol.Forerun, len(wanted)), Read: w.last()}, 0
+func (w *window) tell(wanted []protocol.WantedRun, now time.Duration) *protocol.RunsReply {
+	reply, size := &protocol.RunsReply{Runs: make([]protocol.Forerun, len(wanted)), Read: w.last(), IsCold: now < w.coldUntil}, 0
 	for i, want := range wanted {
 		switch to, state := &reply.Runs[i], w.stateOf(want.Position); {
 		case state != protocol.RunDone:

@@ -15,6 +15,8 @@ type window struct {
 	nodes     step.FIFO[*node]
 	batches   step.FIFO[arrival] // that have those nodes
 	bytes     int                // the sum of theirs
+	// Until coldUntil, it is likely to get more entries whose writers it has never had. See protocol.RunsReply.
+	coldUntil time.Duration
 }
 
 type arrival struct {
@@ -23,6 +25,14 @@ type arrival struct {
 }
 
 func (w *window) last() entry.Position { return w.forgotten + entry.Position(w.nodes.Len()) }
+
+// noteStranded takes the arrival of an entry that lacks a writer. Once the window has forgotten any, the start is no longer the cause.
+func (w *window) noteStranded(now time.Duration) {
+	const coldFor = 100 * time.Millisecond
+	if w.forgotten == w.start {
+		w.coldUntil = now + coldFor
+	}
+}
 
 // get returns the entry at a position, or nil.
 func (w *window) get(p entry.Position) *node {

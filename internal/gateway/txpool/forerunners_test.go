@@ -18,9 +18,13 @@ type forerunner struct {
 func (n *network) startForerunners() {
 	for i := range 2 {
 		f := &forerunner{loop: loop{node: &node{n: n, name: fmt.Sprint("forerunner-", i)}}}
-		f.Forerunner = ahead.New(ahead.Config{Codes: allCode(n.code), Cores: cores, KeptBytes: 64 << 20}, &f.clock, f)
+		f.start()
 		n.forerunners = append(n.forerunners, f)
 	}
+}
+
+func (f *forerunner) start() {
+	f.Forerunner = ahead.New(ahead.Config{Codes: allCode(f.n.code), Cores: cores, KeptBytes: 64 << 20}, &f.clock, f)
 }
 
 func (f *forerunner) read(packed *entry.PackedBatch) {

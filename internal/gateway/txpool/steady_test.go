@@ -284,6 +284,30 @@ func TestAPauseOfTheForerunnersSendsNoSteadyCallToTheLane(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+// Each call also adds to one of a thousand slots. A forerunner that has just started lacks that slot's last writer, and so can't run the chain.
+func TestSteadyCallsWaitForNoForerunnerThatHasJustStarted(t *testing.T) {
+	code := program.New().Append(counting()).Op(vm.PUSH0, vm.CALLDATALOAD, vm.DUP1, vm.SLOAD).Push(1).Op(vm.ADD, vm.SWAP1, vm.SSTORE)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	n.perGas = 0
+	load := func(lasts time.Duration) (skipped uint64, longest time.Duration) {
+		var all []*submission
+		before := n.skipped()
+		for end := n.now + lasts; n.now < end; n.step() {
+			all = append(all, n.gateways[len(all)%2].take(n.newAccount().call(0, nearPool, word(1+int(n.now/hop)%1000).Bytes())))
+		}
+		return n.skipped() - before, longestOf(all)
+	}
+	load(1500 * ms)
+	for _, f := range n.forerunners {
+		f.start()
+	}
+	_, longest := load(time.Second)
+	atMost(n, "the longest wait", longest, 3*promptly)
+	skipped, _ := load(500 * ms)
+	atMost(n, "calls that did not skip the lane afterwards", 1000-skipped, 50)
+	n.isLeftEmpty()
+}
+
 // Each sender's calls come in threes, faster than the log can place them one by one.
 func TestASendersSteadyCallsGoToTheLaneOnlyIfTheyAreMany(t *testing.T) {
 	for name, gatewayOf := range map[string]func(int) int{"at one gateway": firstGateway, "at both": inTurn} {

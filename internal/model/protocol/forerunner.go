@@ -51,6 +51,8 @@ const (
 type RunsReply struct {
 	Runs []Forerun
 	Read entry.Position // the last that the forerunner has read from the log
+	// IsCold means that it has just started, and still meets entries whose writers came before that. Whatever follows one waits for its settlement.
+	IsCold bool
 }
 
 // A Forerun is one machine's computation of an entry, and so no final outcome by itself.

@@ -18911,8 +18911,8 @@ func (z *RunSummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RunsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		o, err = z.Runs[za0001].MarshalMsg(o)
@@ -18922,6 +18922,7 @@ func (z *RunsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Read))
+	o = msgp.AppendBool(o, z.IsCold)
 	return
 }
 
@@ -18933,8 +18934,8 @@ func (z *RunsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -18964,6 +18965,11 @@ func (z *RunsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Read = entry.Position(zb0003)
 	}
+	z.IsCold, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCold")
+		return
+	}
 	o = bts
 	return
 }
@@ -18974,7 +18980,7 @@ func (z *RunsReply) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
