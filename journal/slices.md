@@ -1,6 +1,6 @@
 # Slices: replaying only what depends on the run before
 
-Slices were first used in the lane, before ordering, as this page says. [They have since moved to the finisher](the-finisher.md#replays-after-ordering), which checks every replay, and this page's benchmark is gone.
+Slices were first used in the lane, before ordering, as this page says. [They have since moved to the finisher](the-finisher.md#replays-after-ordering), which checked every replay, and this page's benchmark is gone. They are now [deleted](steady-calls.md#what-was-idle).
 
 ## The problem
 

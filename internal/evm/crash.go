@@ -11,12 +11,7 @@ var ErrCrashed = errors.New("the EVM crashed on this transaction, which is a bug
 
 // Predict is Run for a caller that must outlive a panic of the EVM. The result then has ErrCrashed,
 // and the keys that led there, as reads. A panic of state is the caller's own, and goes on.
-func (m *Machine) Predict(env Env, msg *Message, state State) *Result {
-	return m.runSafely(env, msg, state, nil)
-}
-
-// runSafely is to run what Predict is to Run.
-func (m *Machine) runSafely(env Env, msg *Message, state State, recorded *cells) (result *Result) {
+func (m *Machine) Predict(env Env, msg *Message, state State) (result *Result) {
 	hasEnded := false
 	defer func() {
 		if hasEnded || m.world.asking {
@@ -29,7 +24,7 @@ func (m *Machine) runSafely(env Env, msg *Message, state State, recorded *cells)
 		}
 		m.renew()
 	}()
-	result, hasEnded = m.run(env, msg, state, recorded), true
+	result, hasEnded = m.Run(env, msg, state), true
 	return result
 }
 

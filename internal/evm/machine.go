@@ -175,7 +175,7 @@ func (m *Machine) renew() {
 // Recycle takes back a result's Accesses, its largest part, for a later run to use.
 func (m *Machine) Recycle(r *Result) { m.world.spare, r.Accesses = emptied(r.Accesses), nil }
 
-// UseTraces gives the Machine other traces than the process's. Whether a run can be recorded depends on what has been compiled before.
+// UseTraces gives the Machine other traces than the process's.
 func (m *Machine) UseTraces(traces *compiled.Cache) {
 	m.traces, m.runner = traces, compiled.NewRunner(traces, &m.world, m.create, &m.evm.Context, m.chainID)
 }

@@ -108,7 +108,7 @@ func TestAnAbortedRunSaysWhatItSpent(t *testing.T) {
 	m, env, msg := NewMachine(1), Env{Budget: NoLimit}, &Message{From: sender, To: &a, Nonce: 1, Gas: 1_000_000}
 	for name, run := range map[string]func() *Result{
 		"interpreted": func() *Result { return m.Trace(env, msg, state, nil) },
-		"compiled":    func() *Result { return m.runCompiled(env, msg, state, nil) },
+		"compiled":    func() *Result { return m.runCompiled(env, msg, state) },
 	} {
 		if r := run(); !r.Aborted || m.Spent() < burnt || m.Spent() > burnt+50_000 {
 			t.Errorf("%s: %+v, having spent %d", name, r, m.Spent())

@@ -28,21 +28,13 @@ const checkOneIn = 256
 //
 // The first run through any trace is repeated on the interpreter, and so is a random sample of
 // the others. The interpreter's result is the one that counts, and a difference turns traces off.
-func (m *Machine) Run(env Env, msg *Message, state State) *Result { return m.run(env, msg, state, nil) }
-
-// run is Run, and records a slice unless recorded is nil. A run that leaves no slice then has no result.
-func (m *Machine) run(env Env, msg *Message, state State, recorded *cells) *Result {
+func (m *Machine) Run(env Env, msg *Message, state State) *Result {
 	if m.Interprets || env.Expired || !m.traces.On() {
-		if recorded != nil {
-			return nil
-		}
 		return m.Trace(env, msg, state, nil)
 	}
-	quick := m.runCompiled(env, msg, state, recorded)
+	quick := m.runCompiled(env, msg, state)
 	if quick != nil && quick.returned() {
 		m.traces.Hits.Add(1)
-	} else if recorded != nil {
-		return nil
 	}
 	if quick != nil && (quick.OverBudget || !m.runner.Unchecked() && rand.Uint32N(checkOneIn) != 0) {
 		return quick
@@ -70,12 +62,9 @@ func (r *Result) returned() bool {
 }
 
 // runCompiled does what apply and core.ApplyMessage would. It returns nil to leave the run to them.
-func (m *Machine) runCompiled(env Env, msg *Message, state State, recorded *cells) (result *Result) {
+func (m *Machine) runCompiled(env Env, msg *Message, state State) (result *Result) {
 	m.begin(env, msg, state, nil)
 	if msg.To == nil || msg.From == entry.SystemAddress {
-		return nil
-	}
-	if recorded != nil && len(msg.Authorizations) > 0 { // their refunds depend on balances, behind the recorder's back
 		return nil
 	}
 	intrinsic, floor, err := fixedGas(msg)
@@ -106,12 +95,7 @@ func (m *Machine) runCompiled(env Env, msg *Message, state State, recorded *cell
 	w.senderNonce++
 	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
 	call := compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas, IntrinsicGas: intrinsic, Budget: budget}
-	var exit compiled.Exit
-	if recorded == nil {
-		exit = m.runner.Run(&call)
-	} else {
-		exit, recorded.slice = m.runner.Record(&call, recorded)
-	}
+	exit := m.runner.Run(&call)
 	if exit.Status == compiled.GaveUp {
 		return nil
 	}

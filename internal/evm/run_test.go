@@ -179,7 +179,6 @@ func (tw twins) shake(r *rand.Rand, env Env, msg *Message, state *memory, times 
 	tw.run(env, msg, state, 0)
 	tw.run(env, msg, state, 1+r.IntN(len(ran.Accesses)+2))
 	tw.checkBudget(env, msg, state, ran.PeakGas)
-	tw.shakeRecording(r, env, msg, state, ran, times)
 	for range times {
 		mutant, changed := mutate(r, *msg, state, ran)
 		later := Env{Block: env.Block + r.Uint64N(2), Time: env.Time + r.Uint64N(2), Ancestry: env.Ancestry, Budget: pick(r, 0, 0, NoLimit, ran.PeakGas, r.Uint64N(ran.PeakGas+1))}

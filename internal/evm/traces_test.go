@@ -72,7 +72,7 @@ func TestARunStopsSoonAfterItsGas(t *testing.T) {
 		if name == "a fixed price" {
 			most = 20
 		}
-		if r := m.runCompiled(Env{}, callWith(21_500, 3), state, nil); r != nil || len(m.world.journal) > 2+most { // two for warming accounts
+		if r := m.runCompiled(Env{}, callWith(21_500, 3), state); r != nil || len(m.world.journal) > 2+most { // two for warming accounts
 			t.Errorf("%s: %d steps, and then %+v", name, len(m.world.journal)-2, r)
 		}
 	}

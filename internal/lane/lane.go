@@ -27,17 +27,12 @@ import (
 	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/node"
-	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
 )
 
-const (
-	codeCacheBytes = 256 << 20
-	// So many cores can record and run about as many swaps as one can replay.
-	mostRecorders = 8
-)
+const codeCacheBytes = 256 << 20
 
 // pagesAhead is how many pages of updates the cache may have had before the lane.
 const pagesAhead = 16
@@ -111,14 +106,12 @@ func Start(ctx context.Context, env *node.Env, c *cache.Cache, ownGateway func(*
 	l.node = serial.Join(lanes)
 	l.member = division.NewMember(division.Config{Name: name, Loops: loops, Tally: &l.node.Tally}, &l.finishing.Clock, dividing{l})
 	config := finish.Config{Name: name, LaneOnly: env.Self.Role == cluster.Lane, ChainID: chainID, Seed: rand.Uint64(), Codes: c.Codes}
-	config.SpareCores = min(workers.Cores()/2, mostRecorders)
 	l.finisher = finish.New(config, &l.finishing.Clock, l.finishing)
 
 	for _, p := range l.loops {
 		go p.Run(ctx, p.serial.Flush)
 	}
 	go l.finishing.Run(ctx, l.flushFinisher)
-	go process.WatchCrowding(ctx, func(c process.Crowding) { l.finisher.SetCrowded(c.IsCrowded) })
 	protocol.Offer.HandleInline(env.Server, func(ctx context.Context, request *protocol.OfferRequest, reply func(*protocol.None, error)) {
 		request.Gateway = rpc.CallerName(ctx) // the leader checks that this one is still on the list
 		reply(new(protocol.None), l.Offer(request))

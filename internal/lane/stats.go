@@ -106,8 +106,6 @@ func (l *Lane) export() {
 	counter("evm_runs", "Runs of the EVM, before and after ordering.", func(c counts) uint64 { return c.Runs + c.RunsAhead + c.finisher.Runs })
 	counter("runs_ahead", "Predictions that were made on workers.", func(c counts) uint64 { return c.RunsAhead })
 	counter("runs_ahead_used", "Those of them that did not have to be repeated.", func(c counts) uint64 { return c.Stood })
-	counter("replays", "Ordered entries whose outputs were foreseen by replaying a recording.", func(c counts) uint64 { return c.finisher.Replays })
-	counter("replays_wrong", "Entries whose outputs were not as foreseen. That is a bug: it changes no receipt, but ends replays until a restart.", func(c counts) uint64 { return c.finisher.Misforeseen })
 	counter("steady", "Finished offers whose gateways were told that such calls may skip the lane.", func(c counts) uint64 { return c.Steady })
 	counter("recalls", "Times that it called the steady writers of some keys back, for a transaction that needs those to stand still.", func(c counts) uint64 { return c.Recalls })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })

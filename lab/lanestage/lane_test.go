@@ -148,7 +148,7 @@ func start(ctx context.Context, l *load) *stage {
 	}
 	s.node = serial.Join(lanes)
 	member := division.NewMember(division.Config{Name: named.Node, Loops: len(lanes), Tally: &s.node.Tally}, &s.finishing.Clock, s)
-	s.finisher = finish.New(finish.Config{ChainID: chainID, Codes: c.Codes, SpareCores: runtime.GOMAXPROCS(0) / 2}, &s.finishing.Clock, s.finishing)
+	s.finisher = finish.New(finish.Config{ChainID: chainID, Codes: c.Codes}, &s.finishing.Clock, s.finishing)
 
 	idle := func() time.Duration { return loop.Now() + time.Hour }
 	run(ctx, "updates", updating, idle)

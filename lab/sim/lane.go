@@ -44,7 +44,7 @@ func newLane(p *predictor) *lane {
 	}
 	l.joined, l.finishing = serial.Join(lanes), newLoop(p.node, l.flushFinisher)
 	l.member = division.NewMember(division.Config{Name: p.name, Loops: len(lanes), Tally: &l.joined.Tally, Restless: true}, &l.finishing.clock, l)
-	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes, SpareCores: p.w.cores - 1}
+	finishing := finish.Config{Name: p.name, LaneOnly: p.gateway == nil, ChainID: chainID, Seed: p.w.rand.Uint64(), Codes: p.cache.Codes}
 	l.finisher = finish.New(finishing, &l.finishing.clock, remote{p, l.finishing})
 	p.every(inspectEvery, l.inspect)
 	return l
@@ -147,10 +147,6 @@ func (l *lane) inspect() {
 
 // checkEmpty lets time pass for a lane that has nothing to do, which must then hold nothing.
 func (l *lane) checkEmpty() {
-	runsRightly := l.Roster().Self.Machine != l.w.wrong.machine   // or else its replays are right, and its runs are not
-	if n := l.finisher.Counts.Misforeseen; n > 0 && runsRightly { // only now, since that must do no harm
-		failf("the lane of %v has foreseen wrongly what %d entries write", l, n)
-	}
 	for _, o := range l.loops {
 		o.loop.idle()
 		if err := o.serial.Check(); err != nil || !o.serial.IsEmpty() {
@@ -191,7 +187,6 @@ func (w *world) addFinisherMarks(c finish.Counts) {
 	marks := w.report.Marks
 	marks["finisher repairs a run"] += int(c.Repairs)
 	marks["finisher asks the leader for inputs"] += int(c.Looked)
-	marks["finisher replays a run"] += int(c.Replays)
 	marks["finisher asks the hosts"] += int(c.FromHosts)
 	marks["finisher runs a borrowed entry"] += int(c.BorrowedRuns)
 	marks["finisher has a run matched by a forerunner"] += int(c.Agreement.Foreruns)

@@ -18,7 +18,6 @@ const (
 )
 
 var (
-	wrongReplays = edits{{"evm/execute/recording.go", "rec.changes[at.change].After = value", "value[31]++; rec.changes[at.change].After = value"}}
 	unnamedBlock = edits{
 		{"attempt/predict/run.go", "if r.Result.ReadTime {", "if false {"},
 		{"attempt/predict/run.go", "if r.Result.ReadNumber {", "if false {"},
@@ -42,10 +41,7 @@ var planted = []struct {
 	{"a void entry passes on its witness", ": P", edits{{"sequencer/feed/outputs.go", "case e.Claims[i].Writer == 0:", "case true:"}}},
 	{"a borrowed entry is run on its witnesses", ": P", edits{{finisher + "borrow.go", "writer != 0 {", "false {"}}},
 	{"an admission's inputs are passed over", ": P", edits{{finisher + "worker.go", "w.inputs[i] = value", "_, _ = i, value"}}},
-	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case basis == final:", "case true:"}}},
-	{"a replay is wrong", "foreseen wrongly", wrongReplays},
-	{"a replay is wrong, and passes for a final output", "has computed nothing wrongly", slices.Concat(wrongReplays, edits{{finisher + "worker.go", "case r.isFinal.Load() && r.effects.give(&found, claim):",
-		"case r.isFinal.Load() && (r.isForeseen.Load() && r.foreseen.give(&found, claim) || r.effects.give(&found, claim)):"}})},
+	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case isFinal:", "case true:"}}},
 	{"the sender's previous verdict is not compared", "has computed nothing wrongly", edits{{finisher + "worker.go", "a.early.Doomed == on.Doomed && ", ""}}},
 	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.writer >= n.position {\n\t\t\treturn false", "in.writer >= n.position {\n\t\t\tn.job.inputs = nil\n\t\t\treturn true"}}},
 	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "j.work.Doomed = told.verdict == entry.Void; ", ""}}},

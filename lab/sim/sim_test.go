@@ -26,7 +26,7 @@ func TestSeeds(t *testing.T) {
 		"lane runs a transaction ahead", "lane keeps a run that was made ahead",
 		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
 		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
-		"finisher has an input with its admission", "finisher replays a run", "fault: a predicted input reaches the finisher wrong",
+		"finisher has an input with its admission", "fault: a predicted input reaches the finisher wrong",
 		"finisher runs a borrowed entry", "finisher hedges a second run", "second run lacks code", "finisher runs again what has built on a wrong outcome",
 		"finisher has a run matched by a forerunner", "finisher has inputs from two forerunners", "finisher objects to a forerunner",
 		"fault: relays say that they have pruned an entry", "finisher objects to a gateway", "finisher objects to a lane", "finisher objects to a host", "fault: a host answers with a wrong outcome",

@@ -138,7 +138,7 @@ func (c *clients) planTwoMarkets(start time.Duration) {
 
 func hasStampede(seed uint64) bool { return seed%16 == 9 }
 
-// planStampede calls the tally in bursts, faster than one core can run that, so that a finisher records and replays.
+// planStampede calls the tally in bursts, faster than one core can run that.
 func (c *clients) planStampede(start time.Duration) {
 	const senders, bursts, apart = 96, 6, 150 * ms
 	add := func(tx *types.LegacyTx) { tx.To, tx.Data = &tally, []byte{byte(c.w.rand.IntN(256))} }

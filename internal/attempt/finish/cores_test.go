@@ -133,10 +133,10 @@ func (s *stage) Rerun(_ string, request *protocol.RerunRequest, done func(*proto
 }
 
 // finishAll keeps staleFor attempts open until all have ended, and returns their outcomes.
-func (s *stage) finishAll(t testing.TB, spareCores int) ([]*entry.Outcome, finish.Counts) {
+func (s *stage) finishAll(t testing.TB) ([]*entry.Outcome, finish.Counts) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	f := finish.New(finish.Config{ChainID: 1, Codes: s.codes, SpareCores: spareCores}, &s.loop.Clock, s)
+	f := finish.New(finish.Config{ChainID: 1, Codes: s.codes}, &s.loop.Clock, s)
 	outcomes, submitted := make([]*entry.Outcome, 0, len(s.attempts)), 0
 	pprof.Do(ctx, pprof.Labels("part", "finisher"), func(context.Context) {
 		s.loop.Run(ctx, func() time.Duration {
@@ -163,7 +163,7 @@ func (s *stage) check(t testing.TB, outcomes []*entry.Outcome, counts finish.Cou
 			t.Fatalf("position %d has another receipt than when all are run one by one", o.Position)
 		}
 	}
-	if counts.Runs != uint64(len(outcomes)) || counts.Misforeseen > 0 {
+	if counts.Runs != uint64(len(outcomes)) {
 		t.Errorf("%+v, for %d entries", counts, len(outcomes))
 	}
 }
@@ -172,7 +172,7 @@ func TestRealCoresGiveTheReceiptsOfOneCore(t *testing.T) {
 	for _, name := range []string{"swaps", "hot-pool", "order-book"} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, workload.Config{Workload: name, Senders: 300, Contracts: 100}, "", 4000)
-			outcomes, counts := s.finishAll(t, 3)
+			outcomes, counts := s.finishAll(t)
 			s.check(t, outcomes, counts)
 			t.Logf("%+v", counts)
 		})
@@ -182,27 +182,21 @@ func TestRealCoresGiveTheReceiptsOfOneCore(t *testing.T) {
 // BenchmarkFinisher needs the bytecode that weft bench fetch gets. Give it a count, such as -benchtime 100000x.
 func BenchmarkFinisher(b *testing.B) {
 	for _, load := range [][2]string{{"peak", ""}, {"peak", "pool"}, {"peak", "transfers"}, {"aave-v3", ""}, {"v3-pool", ""}} {
-		for _, way := range []struct {
-			name       string
-			spareCores int
-		}{{"whole", 0}, {"replayed", runtime.GOMAXPROCS(0) - 2}} {
-			b.Run(load[0]+"-"+load[1]+"/"+way.name, func(b *testing.B) {
-				if b.N == 1 { // package testing tries that first, and a setup takes seconds
-					return
-				}
-				s := newStage(b, workload.Config{Workload: load[0], Senders: 50_000, Contracts: 200}, load[1], b.N)
-				runtime.GC()
-				b.ResetTimer()
-				cpu := workers.CPUTime()
-				outcomes, counts := s.finishAll(b, way.spareCores)
-				b.StopTimer()
-				each := func(total float64, unit string) { b.ReportMetric(total/float64(b.N), unit) }
-				each(1e6*(workers.CPUTime()-cpu).Seconds(), "cpu-µs")
-				each(1e6*s.loop.Busy().Seconds(), "loop-µs")
-				each(100*float64(counts.Replays), "%replayed")
-				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
-				s.check(b, outcomes, counts)
-			})
-		}
+		b.Run(load[0]+"-"+load[1], func(b *testing.B) {
+			if b.N == 1 { // package testing tries that first, and a setup takes seconds
+				return
+			}
+			s := newStage(b, workload.Config{Workload: load[0], Senders: 50_000, Contracts: 200}, load[1], b.N)
+			runtime.GC()
+			b.ResetTimer()
+			cpu := workers.CPUTime()
+			outcomes, counts := s.finishAll(b)
+			b.StopTimer()
+			each := func(total float64, unit string) { b.ReportMetric(total/float64(b.N), unit) }
+			each(1e6*(workers.CPUTime()-cpu).Seconds(), "cpu-µs")
+			each(1e6*s.loop.Busy().Seconds(), "loop-µs")
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+			s.check(b, outcomes, counts)
+		})
 	}
 }

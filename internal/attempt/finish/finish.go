@@ -57,8 +57,6 @@ type Config struct {
 	// Seed must differ from that of every other finisher, earlier ones of this node included.
 	Seed  uint64
 	Codes cache.Codes
-	// SpareCores may record the attempts of a chain that one core is too slow for. See replay.go.
-	SpareCores int
 }
 
 // An Attempt is a prediction on its way through the log. Once it is submitted, only Tx and Owner are its maker's to read.
@@ -136,8 +134,6 @@ type Counts struct {
 	Untold       uint64  // likewise, because the leader did not have the outputs
 	Borrowed     uint64  // entries that were taken from a relay: for those inputs, for TakeOver, or as writers of such entries
 	BorrowedRuns uint64  // those of them that were run here
-	Replays      uint64  // entries whose outputs a replay foresaw
-	Misforeseen  uint64  // entries whose outputs were not as foreseen, which only a bug can cause
 	Foretold     uint64  // entries with inputs that two forerunners told
 	Redone       uint64  // entries that were run again because they had built on a wrong outcome
 	Stored       uint64  // entries whose outcome rests on a stored result alone, because relays have pruned what a second run needs
@@ -176,7 +172,6 @@ func New(config Config, clock *step.Clock, world World) *Finisher {
 	f.lastTag, f.results.pages = config.Seed, map[entry.Position]*[pageResults]*result{}
 	f.borrower = borrower{loans: map[entry.Position]*loan{}, wanted: map[entry.Position]*loan{}, lackCode: map[common.Hash][]func(){}, askLimit: mostAsked}
 	f.panel = agreement.New(clock, world, caller{f}, config.Seed)
-	f.graph.spareCores = config.SpareCores
 	return f
 }
 

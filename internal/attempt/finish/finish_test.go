@@ -106,7 +106,7 @@ func (n *network) addNode() *node {
 	i := len(n.nodes)
 	d := &node{network: n, ended: map[*finish.Attempt]finish.Event{}, open: map[entry.Position]bool{}, codes: lru.NewSizeConstrainedCache[common.Hash, []byte](1 << 20)}
 	d.name, d.own = fmt.Sprint("node-", i), execute.New(cluster.DevChainID)
-	d.Finisher = finish.New(finish.Config{Name: d.name, ChainID: cluster.DevChainID, Seed: uint64(i+1) << 40, Codes: d.codes, SpareCores: 2}, &n.clock, d)
+	d.Finisher = finish.New(finish.Config{Name: d.name, ChainID: cluster.DevChainID, Seed: uint64(i+1) << 40, Codes: d.codes}, &n.clock, d)
 	n.nodes = append(n.nodes, d)
 	return d
 }
@@ -592,6 +592,34 @@ func TestAWaitForASettlementAllowsForItsWritersHostsButNotForLong(t *testing.T) 
 					t.Errorf("%d time-outs, not %d", timeOuts, c.timeOuts)
 				}
 			})
+		}
+	}
+}
+
+// The chain has voids, doomed attempts, wrong predictions, outcomes from hosts and another node's writes.
+func TestAChainEndsRightlyAmidTrouble(t *testing.T) {
+	for seed := range uint64(10) {
+		n := start(t, seed, 2)
+		n.runTakes = 500 * time.Microsecond
+		d, submitted := n.nodes[0], 0
+		for range 300 {
+			sender := n.newSender()
+			for nonce := range 1 + n.random.Uint64N(3) {
+				a := attempt(sender, nonce, len(n.counts), make([]byte, n.random.IntN(16)/15))
+				if a.ByHosts = n.random.IntN(200) == 0; n.random.IntN(20) > 0 {
+					a.Inputs = nil
+				}
+				d.Finisher.Submit(a)
+				submitted++
+			}
+			if n.random.IntN(50) == 0 {
+				n.nodes[1].call(0, nil)
+			}
+			n.pass(100 * time.Microsecond)
+		}
+		n.pass(2 * time.Second)
+		if len(d.ended) != submitted {
+			t.Errorf("seed %d: %d of %d have ended: %+v", seed, len(d.ended), submitted, d.Counts)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -30,24 +29,15 @@ type graph struct {
 	// done have had their runs, or need their hosts. An attempt is listed before those that take inputs from it.
 	done        []*Attempt
 	collections uint64 // how often the loop has taken those
-
-	recorders
 }
 
 // A node is an attempt's part in the graph, whose lock guards it.
 type node struct {
 	awaits      int32 // the results that it takes inputs from, and that are not final
-	unknown     int32 // those of them that are not foreseen either
 	unpredicted int32 // those of them that its own prediction has probably missed
 	// isTaken means that it is ready, with a worker or done. Whoever has taken an attempt owns its work, and needs no lock for that.
-	isTaken bool
-	ranOn   basis // of its last early run, at least
-
-	// streak is for how long the chain that leads to it has been running without a pause.
-	streak     time.Duration
-	lookout    *lookout
-	isSketched bool
-	recording  *execute.Recording // until it is replayed
+	isTaken     bool
+	hasRunEarly bool
 }
 
 // add links an attempt that has just been placed to its writers.
@@ -61,15 +51,8 @@ func (g *graph) add(a *Attempt) {
 func (g *graph) addAgain(a *Attempt) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	a.node = node{isSketched: true}
+	a.node = node{}
 	g.link(a)
-}
-
-// replaceResult takes an attempt that is done. A lookout may still read that field.
-func (g *graph) replaceResult(a *Attempt, r *result) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	a.result = r
 }
 
 func (g *graph) link(a *Attempt) {
@@ -84,9 +67,6 @@ func (g *graph) link(a *Attempt) {
 			in.attempt, in.next, r.waiting = a, r.waiting, in
 			if a.awaits++; !r.isPredicted {
 				a.unpredicted++
-			}
-			if !r.isForeseen.Load() {
-				a.unknown++
 			}
 		}
 		if r.waiting.count++; deepest == nil || r.depth > deepest.depth {
@@ -110,20 +90,15 @@ type task uint8
 const (
 	none     task = iota
 	conclude      // all its writers are final
-	runEarly      // on predicted or foreseen inputs
-	replay
-	record // which needs no taking
+	runEarly      // on predicted inputs
 )
 
 // nextTask returns what can be done now with an attempt that is not done.
 func (a *Attempt) nextTask() task {
 	switch {
-	case a.recording != nil && a.unknown == 0:
-		return replay
 	case a.awaits == 0:
 		return conclude
-	case a.ByHosts:
-	case a.unknown == 0 && a.ranOn < foreseen, a.Inputs != nil && a.unpredicted == 0 && a.ranOn < predicted:
+	case !a.ByHosts && a.Inputs != nil && a.unpredicted == 0 && !a.hasRunEarly:
 		return runEarly
 	}
 	return none
@@ -156,8 +131,8 @@ func (g *graph) pop() (a *Attempt) {
 	return a
 }
 
-// release makes a result final. Like foresee, it returns the heir if that has become ready, for the caller to take or push.
-func (g *graph) release(r *result, streak time.Duration) (heir *Attempt) {
+// release makes a result final. It returns the heir if that has become ready, for the caller to take or push.
+func (g *graph) release(r *result) (heir *Attempt) {
 	if r.isFinal.Swap(true) {
 		panic("finish: a result is final twice")
 	}
@@ -167,26 +142,11 @@ func (g *graph) release(r *result, streak time.Duration) (heir *Attempt) {
 		if a.awaits--; !r.isPredicted {
 			a.unpredicted--
 		}
-		if !r.isForeseen.Load() {
-			a.unknown, a.streak = a.unknown-1, streak
-		}
 		if g.wake(a, r) {
 			heir = a
 		}
 	}
 	r.heir = nil
-	return heir
-}
-
-// foresee lets the attempts that wait for a result run early.
-func (g *graph) foresee(r *result, streak time.Duration) (heir *Attempt) {
-	r.isForeseen.Store(true)
-	for in := r.waiting; in != nil; in = in.next {
-		a := in.attempt
-		if a.unknown, a.streak = a.unknown-1, streak; g.wake(a, r) {
-			heir = a
-		}
-	}
 	return heir
 }
 
@@ -207,7 +167,7 @@ func (g *graph) learn(r *result, e effects) {
 	r.effects = e
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if heir := g.release(r, 0); heir != nil {
+	if heir := g.release(r); heir != nil {
 		g.push(&g.released, heir)
 	}
 }
@@ -234,9 +194,6 @@ func (g *graph) hire() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	wanted := int((g.readyGas + gasPerWorker - 1) / gasPerWorker)
-	if len(g.sketches) > 0 {
-		wanted = max(wanted, min(g.recording+len(g.sketches), g.spareCores))
-	}
 	more := max(wanted-g.freeWorkers, 0)
 	g.freeWorkers += more
 	return more

@@ -125,7 +125,7 @@ func (f *Finisher) supersede(a *Attempt) {
 		return
 	}
 	old.successor = &result{isOwn: old.isOwn}
-	f.graph.replaceResult(a, old.successor)
+	a.result = old.successor
 	if a.loan != nil {
 		a.loan.result = a.result
 	} else if p := a.admission.Place.Position; f.results.get(p) == old {

@@ -146,12 +146,6 @@ func (f *Finisher) collect() {
 		if a.runs > 1 {
 			f.Counts.Repairs++
 		}
-		if a.wasReplayed {
-			f.Counts.Replays++
-		}
-		if a.wasMisforeseen {
-			f.Counts.Misforeseen++
-		}
 		switch {
 		case a.outcome != nil:
 			f.holdOwnRun(a)

@@ -19,9 +19,6 @@ type result struct {
 	isStandIn   bool // it stands for another node's entry in one input of one attempt
 	effects     effects
 	code        [][]byte // behind the hashes in effects. It is set with those
-	// isForeseen is set likewise, once a replay has told what the effects are going to be, or an early run on such foreseen inputs.
-	isForeseen atomic.Bool
-	foreseen   effects
 	// waiting lists one input of each attempt that waits for it, the newest first. Only the loop adds to it, under the graph's lock.
 	waiting *input
 	// depth is the gas of the longest chain of unfinished attempts that led to its end, when it was placed.

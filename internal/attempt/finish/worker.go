@@ -28,28 +28,20 @@ type Worker struct {
 
 	attempt *Attempt
 	task    task
-	took    time.Duration // that task
 	worked  time.Duration // since nothing was ready
 	isFree  bool          // it counts among graph.freeWorkers
 
 	collection uint64        // the loop's last, as far as it has seen
 	unseen     time.Duration // its work since then, or since it woke the loop
 	gatherer
-
-	sketch    sketch             // to record
-	recording *execute.Recording // that it has made, or is to replay
-	foreseen  effects            // by its last task, unless the verdict is 0
 }
 
 // work is what workers have made of an attempt. See node.isTaken.
 type work struct {
-	entry          *entry.Entry // with its writers stamped
-	early          entry.Work   // what its last early run had, if it has had one
-	runs           uint8
-	wasReplayed    bool
-	wasMisforeseen bool
-	took           time.Duration
-	wasDoomed      bool
+	entry     *entry.Entry // with its writers stamped
+	early     entry.Work   // what its last early run had, if it has had one
+	runs      uint8
+	wasDoomed bool
 	// outcome is of its last run. Once the attempt is done, that had final inputs, or else it is nil: then hosts must be asked.
 	outcome    *entry.Outcome
 	settlement entry.Settlement // of the outcome, once that is agreed
@@ -69,15 +61,7 @@ func (w *Worker) Next(wake func()) bool {
 	}
 	if a != nil {
 		a.isTaken, w.task = true, a.nextTask()
-		w.recording, a.recording = a.recording, nil
-		if w.task == runEarly && a.unknown == 0 {
-			a.ranOn = foreseen
-		} else if w.task == runEarly {
-			a.ranOn = predicted
-		}
-	} else {
-		w.sketch, w.task = g.takeSketch(), record
-		a = w.sketch.attempt
+		a.hasRunEarly = a.hasRunEarly || w.task == runEarly
 	}
 	w.attempt = a
 	w.setFree(a != nil && !followsChain && a.mostGas <= slowGas && w.worked < freeFor)
@@ -98,49 +82,20 @@ func (w *Worker) Next(wake func()) bool {
 }
 
 // publish returns an attempt for the worker to go on with, or nil.
-func (w *Worker) publish() (next *Attempt) {
+func (w *Worker) publish() *Attempt {
 	g, a := w.graph, w.attempt
 	switch {
 	case a == nil:
-		return nil
-	case w.task == record:
-		g.recording--
-		if w.recording == nil {
-			g.noteReplay(a, false)
-		} else if a.unknown > 0 {
-			a.recording = w.recording
+	case w.task == runEarly:
+		if a.isTaken = false; a.nextTask() != none {
+			return a
 		}
-		return nil
-	case w.task == conclude:
-		return w.publishFinal(a)
-	case w.task == replay:
-		g.noteReplay(a, a.wasReplayed)
-	}
-	if r := a.result; w.foreseen.verdict != 0 && !r.isForeseen.Load() && !g.isMisled {
-		r.foreseen = w.foreseen
-		g.lookAhead(a, r.foreseen)
-		next = g.foresee(r, a.streak+w.took)
-	}
-	switch a.isTaken = false; {
-	case a.nextTask() == none:
-	case next == nil:
-		return a
 	default:
-		g.push(&g.released, a)
+		if g.done = append(g.done, a); a.outcome != nil {
+			return g.release(a.result)
+		}
 	}
-	return next
-}
-
-func (w *Worker) publishFinal(a *Attempt) (next *Attempt) {
-	g, r := w.graph, a.result
-	if g.done = append(g.done, a); a.outcome == nil {
-		return nil
-	}
-	if !r.isForeseen.Load() {
-		g.lookAhead(a, r.effects)
-	}
-	g.isMisled = g.isMisled || a.wasMisforeseen
-	return g.release(r, a.streak+w.took)
+	return nil
 }
 
 func (w *Worker) setFree(isFree bool) {
@@ -155,29 +110,17 @@ func (w *Worker) setFree(isFree bool) {
 // Run makes the run that Next has chosen, if that is still needed, and returns the gas that it took.
 func (w *Worker) Run(x *execute.Executor) (gas uint64) {
 	a := w.attempt
-	if w.task == record {
-		w.record(x)
-		return a.mostGas
-	}
 	a.stamp()
-	found, basis := w.gather(a)
-	w.foreseen = effects{}
+	found, isFinal := w.gather(a)
 	switch {
-	case w.task == replay:
-		if basis >= foreseen && !found.Doomed {
-			w.foreseen.verdict, w.foreseen.changes = x.Replay(w.recording, found.Inputs)
-		}
-		a.wasReplayed = w.foreseen.verdict != 0
 	case w.task == runEarly:
-		if gas = w.run(x, a, &found); basis >= foreseen && a.outcome != nil {
-			w.foreseen = effects{a.outcome.Verdict, a.outcome.Changes}
-		}
+		gas = w.run(x, a, &found)
 		if a.early = found; slices.Equal(found.Inputs, a.Inputs) {
 			a.early.Inputs = a.Inputs
 		} else {
 			w.inputs = nil
 		}
-	case basis == final:
+	case isFinal:
 		gas = w.conclude(x, a, &found)
 	default:
 		a.outcome = nil
@@ -187,10 +130,6 @@ func (w *Worker) Run(x *execute.Executor) (gas uint64) {
 
 // Charge takes the time of the last Run.
 func (w *Worker) Charge(took time.Duration) {
-	if w.task != record {
-		w.attempt.took += took
-	}
-	w.took = took
 	w.unseen += took
 	w.worked += took
 }
@@ -204,7 +143,6 @@ func (w *Worker) conclude(x *execute.Executor, a *Attempt, actual *entry.Work) (
 	}
 	a.result.effects, a.result.code, a.sum = effects{o.Verdict, o.Changes}, o.Code, x.Sum(actual, o)
 	a.checksums = x.Last
-	a.wasMisforeseen = a.result.isForeseen.Load() && !a.result.foreseen.isSame(&a.result.effects)
 	if a.wasDoomed = actual.Doomed; o.Verdict == entry.Void && !actual.Doomed {
 		gas += a.blameStructures(x, w.library, a.blameKeys())
 	}
@@ -244,34 +182,23 @@ func (a *Attempt) newEntry() *entry.Entry {
 	return &entry.Entry{Place: a.admission.Place, Attempt: attempt, Previous: a.admission.Previous}
 }
 
-// A basis is the least that an attempt's inputs rest on.
-type basis uint8
-
-const (
-	predicted basis = iota + 1
-	foreseen
-	final // the rule of this package gives all of them
-)
-
 // A gatherer has the memory for one attempt's inputs at a time.
 type gatherer struct{ inputs []common.Hash }
 
-// gather returns the best that is known of an attempt's inputs.
-func (w *gatherer) gather(a *Attempt) (entry.Work, basis) {
-	found, least := entry.Work{Entry: a.entry, Inputs: w.given(a)}, final
+// gather returns the best that is known of an attempt's inputs, and whether the rule of this package gives all of them.
+func (w *gatherer) gather(a *Attempt) (found entry.Work, isFinal bool) {
+	found, isFinal = entry.Work{Entry: a.entry, Inputs: w.given(a)}, true
 	for i := range a.inputs {
 		switch r, claim := a.inputs[i].from, a.inputs[i].claim; {
 		case r.isFinal.Load() && r.effects.give(&found, claim):
 		case r.isFinal.Load() && r.giveCode(&found, claim):
-		case r.isForeseen.Load() && r.foreseen.give(&found, claim):
-			least = min(least, foreseen)
 		default:
-			if least = predicted; claim != previousAttempt && a.Inputs != nil {
+			if isFinal = false; claim != previousAttempt && a.Inputs != nil {
 				found.Inputs[claim] = a.Inputs[claim]
 			}
 		}
 	}
-	return found, least
+	return found, isFinal
 }
 
 // given returns an attempt's witnesses, and the settled inputs of its admission in place of some.

@@ -7,22 +7,19 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// execute runs a frame's code to its end. A run that is being recorded takes no shortcuts.
+// execute runs a frame's code to its end.
 func (r *Runner) execute(f *frame) (output []byte, reverted bool) {
 	t := f.shape.start.Load()
 	if t == nil {
 		t = r.follow(f, &f.shape.entry)
 	}
 	for i := 0; ; {
-		if r.recorder == nil && t.code[i].shortcut != noShortcut {
+		if t.code[i].shortcut != noShortcut {
 			t, i = f.runShortcuts(t, i)
 		}
 		in := &t.code[i]
 		i++
 		z, a, b := f.register(in.z), f.operand(t, in.a), f.operand(t, in.b)
-		if r.recorder != nil {
-			r.recorder.see(f, in, a, b)
-		}
 		switch op, kind := in.op, opcodes[in.op].kind; {
 		case kind == effect || op == vm.EXP:
 			f.pay(uint64(in.n))

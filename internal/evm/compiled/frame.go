@@ -15,9 +15,8 @@ import (
 type frame struct {
 	scope
 	depth     int
-	memory    []byte  // all of its capacity beyond its length is zero
-	returned  []byte  // by its last call
-	shadow    *shadow // if it has been recorded
+	memory    []byte // all of its capacity beyond its length is zero
+	returned  []byte // by its last call
 	registers [registerCount]uint256.Int
 }
 
@@ -144,15 +143,10 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit, to *uint256.Int) bool {
 	} else {
 		callee.account, callee.self, callee.caller, callee.value = account, uint256.Int{to[0], to[1], uint64(uint32(to[2]))}, f.self, sent
 	}
-	if r.recorder != nil {
-		r.recorder.seeCall(f, callee, op, &areas[0])
-	}
 	returned, reverted := r.enter(callee, account, source, !sent.IsZero())
 	r.running, f.gas = f, f.gas+callee.gas
 	f.returned = append(f.returned[:0], returned...)
-	if copied := copy(output, f.returned); r.recorder != nil {
-		r.recorder.seeReturn(f, &areas[2], copied)
-	}
+	copy(output, f.returned)
 	return !reverted
 }
 
@@ -206,9 +200,6 @@ func (r *Runner) enter(f *frame, account, source Account, sends bool) (output []
 		f.shape = r.shape(f, hash)
 	}
 	if precompile := w.Precompile(account); precompile != nil {
-		if r.recorder != nil {
-			r.recorder.pinAll(f.shadow.input)
-		}
 		f.pay(min(precompile.RequiredGas(f.input), math.MaxInt64))
 		output, err := precompile.Run(f.input)
 		if err != nil {
@@ -223,9 +214,6 @@ func (r *Runner) enter(f *frame, account, source Account, sends bool) (output []
 	f.memory, f.returned = f.memory[:0], f.returned[:0]
 	if output, reverted = r.execute(f); reverted {
 		w.RevertToSnapshot(snapshot)
-		if r.recorder != nil {
-			r.recorder.seeRevert(f)
-		}
 	}
 	return output, reverted
 }
@@ -235,9 +223,6 @@ func (r *Runner) transfer(f *frame) {
 	// The interpreter moves nothing for the system address.
 	if from == params.SystemAddress || w.GetBalance(from).Lt(&f.value) {
 		panic(GaveUp)
-	}
-	if r.recorder != nil {
-		r.recorder.seeTransfer(f)
 	}
 	w.SubBalance(from, &f.value, tracing.BalanceChangeTransfer)
 	w.AddBalance(f.self.Bytes20(), &f.value, tracing.BalanceChangeTransfer)

@@ -95,9 +95,6 @@ type Runner struct {
 	compiler compiler
 	hashes   hashes
 	shapes   recentShapes
-
-	recorder, spareRecorder *recorder     // the first is nil unless the run is being recorded
-	terms                   []uint256.Int // of a replay
 }
 
 // A link is a way into a trace that becomes a fast one if the run is confirmed.
@@ -186,9 +183,6 @@ func (r *Runner) release() {
 		}
 		if cap(f.memory)+cap(f.returned) > maxKeptBytes {
 			f.memory, f.returned = nil, nil
-		}
-		if s := f.shadow; s != nil && 4*(cap(s.memory)+cap(s.returned)) > maxKeptBytes {
-			f.shadow = nil
 		}
 	}
 	r.frames, r.deepest = r.frames[:min(len(r.frames), maxKeptFrames)], 0
