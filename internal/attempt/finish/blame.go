@@ -41,6 +41,9 @@ func (a *Attempt) blameKeys() (suspects []common.Address) {
 	if !isFirst {
 		return nil
 	}
+	if a.IsLoose != nil {
+		suspects = slices.DeleteFunc(suspects, a.IsLoose)
+	}
 	return slices.Compact(suspects)
 }
 

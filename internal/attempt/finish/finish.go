@@ -92,6 +92,8 @@ type Attempt struct {
 	// Structure, if set, is a contract whose slots lead to others of its own, as in a list of orders. A write
 	// of any of them from outside the lane could spoil a whole chain. So all its calls are to go to the lane.
 	Structure *common.Address
+	// IsLoose, if set, reports whether the prediction has not followed a contract's values. That holds no structure. Any goroutine may call it.
+	IsLoose func(common.Address) bool
 	// Overwritten has keys that others have written under the lane's chain. Submit makes them hot.
 	Overwritten []entry.Key
 

@@ -308,6 +308,29 @@ func TestSteadyCallsWaitForNoForerunnerThatHasJustStarted(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+// A swap at its limit is predicted to fail, and then succeeds. A stablecoin that passed for a structure would make all its payments hot.
+func TestAVoidOnLooseValuesMakesNoWholeContractHot(t *testing.T) {
+	// It keeps its count in two slots. With calldata it reverts if they are odd.
+	const goOn = 24
+	code := program.New().Push(1).Op(vm.SLOAD, vm.PUSH0, vm.SLOAD, vm.AND).Push(1).Op(vm.AND, vm.CALLDATASIZE, vm.MUL, vm.ISZERO).Push(goOn).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
+	code.Append(make([]byte, goOn-code.Size())).Op(vm.JUMPDEST).Append(counting()).Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.SSTORE)
+	n := startSteady(t, code.Bytes())
+	stop := n.stream(hop, nearPool, nil)
+	n.pass(time.Second)
+	for try := 0; n.lane.Counts.Voids < 3; try++ {
+		n.pass(time.Duration(try%3) * hop)
+		n.gateways[0].take(n.newAccount().call(0, nearPool, []byte{1})).await(time.Second)
+		if try == 200 {
+			t.Fatal("none was void")
+		}
+	}
+	n.pass(promptly)
+	stop()
+	if c, key := n.gateways[0].cache, (entry.Key{Address: nearPool, Kind: entry.Code}); c.Look(&key, c.Tag(&key)).Hot {
+		t.Error("the whole contract is hot")
+	}
+}
+
 // Each sender's calls come in threes, faster than the log can place them one by one.
 func TestASendersSteadyCallsGoToTheLaneOnlyIfTheyAreMany(t *testing.T) {
 	for name, gatewayOf := range map[string]func(int) int{"at one gateway": firstGateway, "at both": inTurn} {

@@ -483,7 +483,7 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		l.setFetches(a, nil)
 	}
 	s := &finish.Attempt{Tx: j.Tx, GasClaim: a.run.GasClaim(j.Tx), LogClaim: a.run.LogClaim, Replaces: j.Replaces, ByHosts: a.run.Gas > fair.GasBudget, Structure: j.structure, Deadline: j.Deadline}
-	s.Claims, s.Inputs, s.Payer = a.claims, a.inputs, j.Payer
+	s.Claims, s.Inputs, s.Payer, s.IsLoose = a.claims, a.inputs, j.Payer, l.steering.isLoose
 	s.Client = j.client.id
 	if j.isSteady && a.hidesWrites { // they will have changed, so a run on them would be wasted
 		s.Inputs = nil

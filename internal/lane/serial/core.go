@@ -149,7 +149,7 @@ func (c *core) Read(k *entry.Key, guesser *predict.Runner) common.Hash {
 }
 
 // structureOf compares a job's first run with that of its gateway. If it has gone on to another slot of a contract, and only
-// that contract's values have changed on the way, they have led it there. It returns that contract, or nil.
+// that contract's values have changed on the way, they have led it there. It returns that contract, or nil if it is loose.
 func (c *core) structureOf(j *job, p *prediction) *common.Address {
 	accesses, same := p.Result.Accesses, 0
 	both := min(len(accesses), len(j.cells))
@@ -167,7 +167,7 @@ func (c *core) structureOf(j *job, p *prediction) *common.Address {
 			}
 		}
 	}
-	if code := (entry.Key{Address: contract, Kind: entry.Code}); !changed || c.table.cache.Look(&code, c.table.cache.Tag(&code)).Hot {
+	if code := (entry.Key{Address: contract, Kind: entry.Code}); !changed || c.table.steering.isLoose(contract) || c.table.cache.Look(&code, c.table.cache.Tag(&code)).Hot {
 		return nil
 	}
 	return new(contract)
