@@ -11,14 +11,15 @@ import (
 )
 
 const (
-	filterBitsPerKey = 20
-	// Each layer has room for eight times as many keys as the one before. All together take 9 MB, and hold 3.6 million.
-	firstLayerKeys = 6 << 10
-	maxLayers      = 4
-	// surveyKeys is how many of the database's keys are added at a time.
-	surveyKeys = 1 << 16
+	// Each layer has room for eight times as many keys as the one before. The first four take 9 MB, and hold 3.6 million.
+	// The last takes 31 MB for 25 million more, and so errs for about one key in 80.
+	firstLayerKeys                        = 6 << 10
+	maxLayers                             = 5
+	filterBitsPerKey, lastLayerBitsPerKey = 20, 10
+	// A step of the survey adds as many keys as all earlier steps did, within these bounds. The first is part of Open.
+	leastSurveyKeys, mostSurveyKeys = 1 << 16, 1 << 20
 	// A state of this size has more keys than all layers hold. To survey it would be work for nothing.
-	unfilteredBytes = 1 << 30
+	unfilteredBytes = 1500 << 20
 )
 
 // A filter tells that the database lacks a key, as it does most users' slots in most contracts.
@@ -61,7 +62,11 @@ func (f *filter) add(hash uint64) {
 			return
 		}
 		f.room = firstLayerKeys << (3 * len(f.layers))
-		f.layers = append(f.layers, bloom.New(int64(f.room), filterBitsPerKey))
+		bits := int64(filterBitsPerKey)
+		if len(f.layers) == maxLayers-1 {
+			bits = lastLayerBitsPerKey
+		}
+		f.layers = append(f.layers, bloom.New(int64(f.room), bits))
 	}
 	f.layers[len(f.layers)-1].Add(hash)
 	f.room--
@@ -93,7 +98,7 @@ func (s *Store) survey() error {
 	var next []byte
 	err := s.iterate(append([]byte{newestSpace}, s.unsurveyed...), []byte{newestSpace + 1}, func(it *pebble.Iterator) error {
 		for ok := it.First(); ok; ok = it.Next() {
-			if len(hashes) == surveyKeys {
+			if len(hashes) == min(max(s.surveyedKeys, leastSurveyKeys), mostSurveyKeys) {
 				next = slices.Clone(it.Key()[1:])
 				break
 			}
@@ -104,11 +109,15 @@ func (s *Store) survey() error {
 	if err != nil {
 		return err
 	}
+	for some := range slices.Chunk(hashes, keysPerLock) {
+		b.mu.Lock()
+		for _, hash := range some {
+			b.filter.add(hash)
+		}
+		b.mu.Unlock()
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, hash := range hashes {
-		b.filter.add(hash)
-	}
-	s.unsurveyed, b.filter.surveyed = next, next == nil
+	s.surveyedKeys, s.unsurveyed, b.filter.surveyed = s.surveyedKeys+len(hashes), next, next == nil
 	return nil
 }

@@ -178,8 +178,7 @@ func BenchmarkRecorded(b *testing.B) {
 	})
 }
 
-// atOnce is what a host gets in 40 ms.
-const atOnce = 5000
+const atOnce = 2000
 
 // follow reads the keys that each result changes, as witnesses do, on four goroutines. Then it applies the results. It syncs and prunes
 // as a host would at 130,000 a second, if it kept results for 40 seconds. Its figures are for each result, and the CPU's includes spills and compactions.

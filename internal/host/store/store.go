@@ -93,8 +93,9 @@ type Store struct {
 	scratch     scratch
 	owners      owners
 
-	surveying  sync.Mutex
-	unsurveyed []byte // the first key that the filter has yet to be told of
+	surveying    sync.Mutex
+	surveyedKeys int
+	unsurveyed   []byte // the first key that the filter has yet to be told of
 }
 
 // Open opens or creates the store in dir. Damage is ErrCorrupt.
