@@ -37,3 +37,23 @@ func TestACacheIsBoundedAndGivesOnlyWhatWasAddedLast(t *testing.T) {
 		t.Errorf("it has %d places, and had %d hits", places, hits)
 	}
 }
+
+func TestTheFilterStillTellsAbsentKeysAmongMillions(t *testing.T) {
+	const keys, odd = 3_700_000, 0x9e3779b97f4a7c15
+	hash := func(i uint64) uint64 { return (i*odd ^ i*odd>>29) * odd }
+	f, lacking := filter{surveyed: true}, 0
+	for i := range uint64(keys) {
+		f.add(hash(i))
+	}
+	for i := uint64(0); i < keys; i += 37 {
+		if f.lacks(hash(i)) {
+			t.Fatalf("key %d is taken for absent", i)
+		}
+		if f.lacks(hash(keys + i)) {
+			lacking++
+		}
+	}
+	if lacking < keys/37*9/10 {
+		t.Errorf("only %d of %d absent keys are told", lacking, keys/37)
+	}
+}
