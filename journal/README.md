@@ -143,6 +143,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
 - [One replica of each group runs an entry](one-runner.md)
+- [A group's replicas share its runs](shared-runs.md)
 - [Hosts' CPU](hosts-cpu.md): quiet groups, the busiest group, and a zone that returns; [hosts without settlements](hosts-without-settlements.md).
 - [The hosts' brake](the-hosts-brake.md): a rate, by the middle replica.
 - [A token with 20 GB of slots](large-state.md): filling it, reading it, and rebuilding its replica.

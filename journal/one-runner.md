@@ -1,6 +1,6 @@
 # One replica of each group runs an entry
 
-Lineages and the wait for settlements, which this page describes, are gone: see [two runs before a stored result](two-runs-at-hosts.md).
+Replicas now [share the runs](shared-runs.md). Lineages and the wait for settlements, which this page describes, are gone: see [two runs before a stored result](two-runs-at-hosts.md).
 
 ## The problem
 On a saturated machine hosts took 371 of a transaction's 900 µs: the EVM 154, the store 72, receiving and decoding 47, sockets and the scheduler 40, and building outcomes 36.

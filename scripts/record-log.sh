@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # record-log.sh FILE BENCH_FLAGS...
-# Runs "weft bench" on a new dev network, and saves that network's log for lab/forestage. For example:
+# Runs "weft bench" on a new dev network, and saves that network's log for lab/forestage and lab/hoststage. For example:
 #   scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 60000 --rate 16000 --duration 40s
 set -euo pipefail
 log=$(realpath "$1")

@@ -97,7 +97,7 @@ func (r *replica) mend(ctx context.Context) error {
 // standIns returns the replicas whose stores hold all that this one's is sure to keep. An archive must reach back to oldest.
 func (r *replica) standIns(ctx context.Context, evenDamaged bool, oldest entry.Position) (sources []*peers.Member) {
 	durable := r.store.Durable()
-	urgeToStore(ctx, r.others(), durable) // a runner's replicas are always a little behind it
+	urgeToStore(ctx, r.others(), durable) // replicas are often a little behind
 	replicas := slices.DeleteFunc(r.survey(ctx, durable), func(p peer) bool {
 		return !p.usable() || p.Damaged && !evenDamaged || p.Stored < durable || r.env.Self.Archive && (!p.Archive || p.Oldest > oldest)
 	})

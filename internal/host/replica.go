@@ -60,6 +60,7 @@ type replica struct {
 	linked   bool // see link
 	disputed atomic.Bool
 	stranded atomic.Bool   // when last asked, the log did not reach back to the store
+	lags     atomic.Bool   // its engine did at the last look
 	lent     atomic.Bool   // results have gone to someone who needs more
 	alarm    chan struct{} // follows each setting of disputed
 	voting   wait.Mutex
@@ -191,6 +192,7 @@ func (r *replica) bridge(ctx context.Context, pruned bool) error {
 func (r *replica) followUntilBehind(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.engines.Follow(ctx, r.store) })
+	warmUp := time.Duration(r.mayLagFor+1) * watchEvery
 	tasks.Go(func() error { return r.watch(ctx) })
 	tasks.Go(func() error {
 		for !r.disputed.Load() {
@@ -202,14 +204,18 @@ func (r *replica) followUntilBehind(ctx context.Context) error {
 		}
 		return errDisputed
 	})
-	tasks.Go(func() error { return r.watchReturns(ctx) })
-	return tasks.Wait()
+	tasks.Go(func() error { return r.watchReturns(ctx, warmUp) })
+	err := tasks.Wait()
+	if errors.Is(err, errBehind) {
+		r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
+	}
+	return err
 }
 
 // watchReturns has a host that was cut off or paused turn to its peers as soon as it hears the log again.
 // To run what it has missed would take ten times as long as to store their results, and would burden the relays.
-func (r *replica) watchReturns(ctx context.Context) error {
-	for pause := watchEvery; wait.For(ctx, pause); pause = watchEvery / 4 {
+func (r *replica) watchReturns(ctx context.Context, warmUp time.Duration) error {
+	for pause := warmUp; wait.For(ctx, pause); pause = watchEvery / 4 {
 		select {
 		case <-r.engines.Late():
 		case <-ctx.Done():
@@ -227,6 +233,7 @@ func (r *replica) watchReturns(ctx context.Context) error {
 
 func (r *replica) watch(ctx context.Context) error {
 	tidy := sync.OnceValue(func() error { return snapshot.Abandon(r.env, r.folders.Path(CopyFolder)) })
+	defer r.lags.Store(false)
 	var due entry.Position // the engine's at the previous look
 	var lagging int        // the looks since the store was last not behind that
 	for range wait.Every(ctx, watchEvery) {
@@ -243,16 +250,17 @@ func (r *replica) watch(ctx context.Context) error {
 		if lagging++; lag == 0 {
 			lagging = 0
 		}
+		r.lags.Store(lag > 0)
 		if lag == 0 && due > e.Began() {
 			r.mayLagFor = 0
 			if e.IsCurrent() {
 				r.folders.NoteReplaced(r.store.Oldest())
 			}
 		}
-		// A peer that is no further is slow for the same reason, and of no help.
-		isAhead := func(p peer) bool { return p.Stored >= due && r.position() < due }
+		// A peer that is hardly further is slow for the same reason, and of no help.
+		halfALook := (max(e.Due(), due) - due) / 2
+		isAhead := func(p peer) bool { return p.Stored >= max(due, r.position()+halfALook) && r.position() < due }
 		if lagging > r.mayLagFor && r.canCopy(ctx, isAhead) {
-			r.mayLagFor = min(2*r.mayLagFor+1, mostLaggingLooks)
 			return errBehind
 		}
 		due = e.Due()
@@ -260,7 +268,7 @@ func (r *replica) watch(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// canCopy reports whether a peer that is far enough ahead has results that this host may take.
+// canCopy reports whether a peer that is far enough ahead has results that this host may take. One that lags itself needs this host's share of the runs.
 func (r *replica) canCopy(ctx context.Context, isAhead func(peer) bool) bool {
-	return slices.ContainsFunc(r.survey(ctx, r.position()), func(p peer) bool { return isAhead(p) && p.usable() })
+	return slices.ContainsFunc(r.survey(ctx, r.position()), func(p peer) bool { return isAhead(p) && p.usable() && !p.Lags })
 }

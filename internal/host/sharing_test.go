@@ -1,18 +1,16 @@
 package host_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/host/hosttest"
-	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/host/sharing"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
 const ran = `weft_host_executed_total{verdict="committed"}`
@@ -37,17 +35,23 @@ func TestReplicasStoreTheRunnersResultsAndTakeItsPlace(t *testing.T) {
 	r.Check()
 }
 
-func TestReplicasDoWithoutARunnerThatHangsOrFollowsAnotherLog(t *testing.T) {
-	if clocktest.Run(t, TestReplicasDoWithoutARunnerThatHangsOrFollowsAnotherLog) {
+func TestReplicasDoWithoutARunnerThatTellsThemNothingOrNonsense(t *testing.T) {
+	if clocktest.Run(t, TestReplicasDoWithoutARunnerThatTellsThemNothingOrNonsense) {
 		return
 	}
 	r := hosttest.New(t, 2, longRetention)
 	expectMore(r, second, "accepted", 10)
-	protocol.Confirmed.HandleInline(r.Env(first).Server, func(context.Context, *protocol.ConfirmedRequest, func(*protocol.ConfirmedReply, error)) {})
-	protocol.Confirmed.Handle(r.Env("host-1-0").Server, func(context.Context, *protocol.ConfirmedRequest) (*protocol.ConfirmedReply, error) {
-		return &protocol.ConfirmedReply{Through: r.Last(), Reached: protocol.Proof{Seq: 1, Hash: 0xbad}}, nil
-	})
-	r.Run(100)
+	r.CutOff(first, 0)
+	var nonsense []byte
+	for p := r.Last(); p < r.Last()+1000; p++ {
+		nonsense = sharing.Append(nonsense, new([]byte), &entry.Outcome{Position: p, Verdict: entry.Void})
+	}
+	for _, name := range []string{"host-1-1", "host-1-2"} {
+		_, err := protocol.Tell.Call(t.Context(), r.Dial("host-1-0").Member(name).Peer, sharing.Pack(new([]byte), nonsense))
+		noError(t, err)
+	}
+	expectRuns(r, "host-1-1", 100)
+	expectRuns(r, second, 100)
 	expectMore(r, third, "accepted", 200)
 	expectMore(r, "host-1-2", "accepted", 200)
 	r.Check()
@@ -67,30 +71,6 @@ func TestAllReplicasOfAnIdleLogGoOnGivingWitnesses(t *testing.T) {
 			return err == nil && r.Env(name).NotReady() == ""
 		})
 	}
-}
-
-// Such a replica may get no entry from which to learn the rules.
-func TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults(t *testing.T) {
-	if clocktest.Run(t, TestAReplicaRefusesCallersThatDoNotKnowTheRulesOfItsRunnersResults) {
-		return
-	}
-	r := hosttest.New(t, 1, longRetention)
-	expectMore(r, second, "accepted", 10)
-	var page *protocol.ConfirmedReply
-	r.Until("the runner names its rules", func() bool {
-		page, _ = protocol.Confirmed.Call(t.Context(), r.Operator.Member(first).Peer, new(protocol.ConfirmedRequest))
-		return page != nil && page.Rules == compat.Written
-	})
-	r.Rest()
-	page.Rules = compat.Rules.Newest + 1
-	protocol.Confirmed.Handle(r.Env(first).Server, func(context.Context, *protocol.ConfirmedRequest) (*protocol.ConfirmedReply, error) {
-		time.Sleep(10 * time.Millisecond)
-		return page, nil
-	})
-	r.Until("the replica refuses the caller", func() bool {
-		_, err := protocol.Read.Call(t.Context(), r.Operator.Member(second).Peer, new(protocol.ReadRequest))
-		return rpc.CodeOf(err) == rpc.Incompatible
-	})
 }
 
 // No outcome depends on these fields, so the runner's settlements confirm all its results.

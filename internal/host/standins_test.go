@@ -46,3 +46,26 @@ func TestAReplicaThatIsJustBehindItsRunnerCanStandInForIt(t *testing.T) {
 		t.Errorf("it finds %d stand-ins", len(sources))
 	}
 }
+
+// Under an overload of all, a host that stopped to copy would leave its share of the runs to the others.
+func TestAHostCopiesNoReplicaThatLagsItself(t *testing.T) {
+	if clocktest.Run(t, TestAHostCopiesNoReplicaThatLagsItself) {
+		return
+	}
+	c, idle := nodetest.New(t, cluster.Shape{Replicas: 2}), func(ctx context.Context, _ *node.Env) error { <-ctx.Done(); return nil }
+	var lags atomic.Bool
+	protocol.Stock.Handle(c.Start("host-0-1", idle).Server, func(context.Context, *protocol.StockRequest) (*protocol.StockReply, error) {
+		return &protocol.StockReply{Stored: 1000, Lags: lags.Load()}, nil
+	})
+	s, err := store.Open(vfs.NewMem(), StateFolder, store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	r := &replica{host: &host{env: c.Start("host-0-0", idle)}, store: s}
+	for _, doesLag := range []bool{false, true} {
+		if lags.Store(doesLag); r.canCopy(t.Context(), func(peer) bool { return true }) == doesLag {
+			t.Errorf("the replica lags: %v, and the host would copy it: %[1]v", doesLag)
+		}
+	}
+}

@@ -99,8 +99,7 @@ func (m *recent) follow(p *poll) {
 // decide either settles how the poll is to be answered, or files it.
 func (m *recent) decide(p *poll, now time.Time) bool {
 	share, last, waited := m.share(p.Group), m.head.Position, now.Sub(p.since)
-	matched := m.match(p.FollowRequest, share)
-	list, watermark := pageFor(p.FollowRequest, matched, share, last)
+	list, watermark := pageFor(p.After, share, last)
 	hasNotes := len(list) == 0 && m.settlesAny(p.Unsettled)
 	switch m.checkShown(p); {
 	case m.closed:
@@ -130,48 +129,22 @@ func (m *recent) decide(p *poll, now time.Time) bool {
 		return false
 	}
 	if p.answer != nil {
-		p.answer.Matched = matched
 		m.describeEnd(p.answer, p.FollowRequest)
 		m.gatherNotes(p)
 	}
 	return true
 }
 
-// match returns a reply's Matched. A caller that lacks a placement can't have checked which of a result's keys are its group's.
-func (m *recent) match(request *protocol.FollowRequest, s *share) []bool {
-	if len(request.Told) == 0 || request.Placements < len(m.placements) {
-		return nil
-	}
-	matched, list := make([]bool, len(request.Told)), s.after(request.Told[0].Position-1)
-	for i, told := range request.Told {
-		for len(list) > 0 && list[0].position < told.Position {
-			list = list[1:]
-		}
-		matched[i] = len(list) > 0 && told.IsInLog(list[0].batch, int(list[0].index), m.settled.at(list[0].position))
-	}
-	return matched
-}
-
-// pageFor returns a page of the entries that a request asks for, without the matched ones, and the position that the page covers.
-func pageFor(request *protocol.FollowRequest, matched []bool, s *share, last entry.Position) (page []member, watermark entry.Position) {
-	list, size, next := s.after(request.After), 0, 0
-	list = list[:len(list)-len(s.after(request.End()))]
+// pageFor returns a page of a group's entries after a position, and the position that the page covers.
+func pageFor(after entry.Position, s *share, last entry.Position) (page []member, watermark entry.Position) {
+	list, size := s.after(after), 0
 	for i, e := range list {
 		if size >= limits.PageBytes {
-			return page, e.position - 1
+			return slices.Clone(list[:i]), e.position - 1
 		}
-		for next < len(matched) && request.Told[next].Position < e.position {
-			next++
-		}
-		if next < len(matched) && matched[next] && request.Told[next].Position == e.position {
-			continue
-		}
-		if page == nil {
-			page = make([]member, 0, min(len(list)-i, limits.PageBytes/int(e.size)+1))
-		}
-		page, size = append(page, e), size+int(e.size)
+		size += int(e.size)
 	}
-	return page, max(request.After, min(last, request.End()))
+	return slices.Clone(list), max(after, last)
 }
 
 func (m *recent) settlesAny(positions []entry.Position) bool {

@@ -107,14 +107,7 @@ func (m *recent) proofAt(seq uint64) (_ protocol.Proof, ok bool) {
 
 // checkShown clears the poll's proof, or fails the poll, if the batch that it names is in memory. The lock is held.
 func (m *recent) checkShown(p *poll) {
-	for p.failure == nil {
-		if p.shown.Seq == 0 {
-			p.shown, p.Vouched = p.Vouched, protocol.Proof{}
-		}
-		own, ok := m.proofAt(p.shown.Seq)
-		if p.shown.Seq == 0 || !ok {
-			return
-		}
+	if own, ok := m.proofAt(p.shown.Seq); ok && p.shown.Seq != 0 && p.failure == nil {
 		p.failure, p.shown = mismatch(own, p.shown), protocol.Proof{}
 	}
 }

@@ -17,8 +17,6 @@ import (
 	"os/signal"
 
 	"weft.dev/weft/internal/forerunner"
-	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/packing"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 )
@@ -87,16 +85,4 @@ func record(ctx context.Context, clusterFile, path string) error {
 		}
 	}
 	return out.Flush()
-}
-
-func load(path string) (batches []entry.CompressedBatch, _ error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	r := packing.Read(data)
-	for r.Left() > 0 {
-		batches = append(batches, r.Bytes())
-	}
-	return batches, r.Close()
 }

@@ -19,13 +19,14 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ports"
+	"weft.dev/weft/lab/recorded"
 	"weft.dev/weft/lab/testnet"
 )
 
 const relayName, forerunnerName = "sequencer-0", "forerunner-0"
 
 func play(ctx context.Context, path string) error {
-	batches, err := load(path)
+	batches, err := recorded.Load(path)
 	if err != nil {
 		return err
 	}

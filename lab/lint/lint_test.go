@@ -139,7 +139,7 @@ func TestTheFrozenVersionImportsNothingLive(t *testing.T) {
 
 // cores are the folders of step functions, and of what those are built from.
 var cores = []string{
-	"sequencer/order", "sequencer/consensus", "sequencer/clock", "sequencer/healer", "host/schedule", "host/runner", "gateway/txpool", "gateway/admission", "gateway/brake", "gateway/draft", "gateway/recall", "gateway/steady", "platform/window", "lane/serial", "lane/division", "forerunner/ahead",
+	"sequencer/order", "sequencer/consensus", "sequencer/clock", "sequencer/healer", "host/schedule", "host/sharing", "gateway/txpool", "gateway/admission", "gateway/brake", "gateway/draft", "gateway/recall", "gateway/steady", "platform/window", "lane/serial", "lane/division", "forerunner/ahead",
 	"attempt/agreement", "attempt/cache", "attempt/fetch", "attempt/finish", "attempt/predict", "attempt/rerun", "platform/detector", "platform/fair", "platform/step", "evm", "model/version1",
 }
 

@@ -38,7 +38,7 @@ func (w *world) planFaults() {
 			w.crashOne, w.crashLeader, w.crashGroup, w.crashGateway, w.crashAll, w.pauseOne, w.pauseLeader, w.pauseGroup, w.slowHost,
 			w.slowWitnesses, w.partition, w.isolateLeader, w.spoilWeather, w.spoilSettlements, w.jumpClock, w.forgetSequencer, w.strandEntries, w.forgetHosts,
 			w.pauseGateway, w.crashLane, w.pauseLane, w.severLane, w.severGateway, w.severGateway, w.fillLog, w.failCalls, w.evictCode, w.forgetAcknowledged,
-			w.wrongFinisher, w.miscompute, w.changeRunners, w.changeRunners, w.strikeForerunner, w.strikeForerunner, w.strikeForerunner,
+			w.wrongFinisher, w.miscompute, w.changeShares, w.changeShares, w.strikeForerunner, w.strikeForerunner, w.strikeForerunner,
 			w.miscompute, w.miscompute,
 		}, func(func()) bool { return w.chance(0.4) })
 		gap := pick(w, []time.Duration{200 * ms, 500 * ms, time.Second})

@@ -11,13 +11,12 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/sharing"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/model/stored"
 )
 
 const (
@@ -51,12 +50,10 @@ type host struct {
 	expected     entry.Position // the highest that somebody has waited for
 	rouse        func()         // ends a rest; nil unless it is resting
 
-	rota    *runner.Rota
-	outbox  *runner.Outbox
-	runner  *host // the group's, as this host sees it
+	rota    *sharing.Rota
+	rounds  sharing.Rounds
+	running []entry.Position
 	referee *referee
-
-	runnerReached entry.Position // the runner's progress, by its last page
 }
 
 func newHost(w *world, g entry.Group, replica int) *host {
@@ -73,13 +70,13 @@ func (h *host) boot() {
 		must(h.store.Apply([]protocol.Result{{Outcome: h.w.file.GenesisOutcome(h.group)}}, 0))
 	}
 	h.graph, h.code, h.currentUntil, h.rouse = nil, map[common.Hash][]byte{}, 0, nil
-	h.rota, h.runner = runner.NewRota(h.name), h
+	h.rota, h.rounds, h.running = sharing.NewRota(h.name, h.group, sliceGas), sharing.Rounds{}, nil
 	h.watchers, h.advancing = schedule.Watchers{}, nil
 	h.spawn(func() {
 		if h.w.chance(0.5) {
 			h.copyResults()
 		}
-		h.graph, h.outbox, h.referee = schedule.New(h.group, h.stored()), runner.NewOutbox(h.stored()), newReferee(h)
+		h.graph, h.referee = schedule.New(h.group, h.stored()), newReferee(h)
 		h.graph.IsApart = h.referee.isApart
 		h.every(storeEvery, h.storeResults)
 		h.every(syncEvery, func() { must(h.store.Sync()) })
@@ -118,6 +115,10 @@ func (h *host) copyResults() {
 
 func (h *host) execute(t *schedule.Task) {
 	w := h.w
+	if h.adopt(t) {
+		return
+	}
+	h.running = append(h.running, t.Position)
 	isWrong := false
 	o := runTask(func(use func(*execute.Executor)) {
 		w.withExecutor(func(x *execute.Executor) {
@@ -147,6 +148,10 @@ func (h *host) execute(t *schedule.Task) {
 	}
 	if !isWrong {
 		w.history.ran(h, o)
+	}
+	h.running = slices.DeleteFunc(h.running, func(p entry.Position) bool { return p == t.Position })
+	if t.Depth == 0 {
+		h.tell(o)
 	}
 	h.graph.Finish(t, o)
 	h.work()
@@ -190,20 +195,9 @@ func (h *host) storeResults() {
 	tasks, through := h.graph.Prefix()
 	results := make([]protocol.Result, len(tasks))
 	for i, t := range tasks {
-		if t.IsAccepted() {
-			results[i] = *t.Result
-			h.w.report.Marks["host stores its runner's result"]++ // too often for the trace
-			if t.Entry != nil {
-				h.w.mark("host stores its runner's result for an entry that it holds", h, t.Position)
-			}
-			continue
-		}
 		h.w.history.ran(h, t.Outcome)
 		results[i] = protocol.ResultOf(t.Entry, t.Outcome, h.group)
-		results[i].Encoded = stored.AppendResult(nil, &results[i])
-		h.outbox.Add(h.w.now, t.Position, runner.Share(new([]byte), &results[i], t.Outcome))
 	}
-	h.outbox.Advance(through)
 	must(h.store.Apply(results, through))
 	h.graph.Stored(len(tasks))
 	h.announce()

@@ -18,52 +18,38 @@ const (
 	maxUnsettled = 16
 )
 
-// follow takes the group's entries or, from its runner, their results.
 func (h *host) follow() {
 	for ; ; h.rest() {
-		runner := h.chooseRunner()
-		if runner != h {
-			h.takeResults(runner)
-		}
-		if runner == h || h.expected > h.graph.Watermark() || h.w.now+currentFor/2 >= h.currentUntil {
-			h.takeEntries(nil, 0)
-		}
+		h.takeEntries()
 	}
 }
 
 // takeEntries takes the group's entries, and the settlements of those that it holds.
-// If through is not 0 it stops there, and leaves out the entries whose results the runner has told.
-func (h *host) takeEntries(told []schedule.Told, through entry.Position) {
+func (h *host) takeEntries() {
 	after, wanted := h.graph.Watermark(), h.graph.Unsettled(maxUnsettled)
-	head, s := ask(h.node, h.w.sequencers, relay(max(after, through), func(head protocol.Head) protocol.Head { return head }))
+	head, s := ask(h.node, h.w.sequencers, relay(after, func(head protocol.Head) protocol.Head { return head }))
 	if s != answered {
 		return
 	}
 	h.placement, h.currentUntil = h.w.log.placements[head.Placements], h.w.now+currentFor
-	tellUpTo := func(p entry.Position) {
-		for ; len(told) > 0 && told[0].Position <= p; told = told[1:] {
-			h.graph.Tell(&told[0])
-		}
-	}
-	tellUpTo(after)
+	h.listReplicas()
 	for _, p := range wanted {
 		h.settle(h.w.log.settlement(p, head))
 	}
 	// A real host asks for all at once, so here it does not rest between pages.
 	h.paging = len(wanted) == maxUnsettled && !slices.Equal(wanted, h.graph.Unsettled(maxUnsettled))
-	last := max(cmp.Or(through, head.Position), after)
+	last := max(head.Position, after)
 	for _, e := range h.w.log.entries[after:last] {
-		if isSkipped := len(told) > 0 && told[0].Position == e.Position; isSkipped || !e.Involves(h.group) {
-			tellUpTo(e.Position)
+		if !e.Involves(h.group) {
 			continue
 		}
-		t := h.graph.Hold(e, nil)
-		tellUpTo(e.Position)
+		t := h.graph.Defer(schedule.NewTask(e, h.group, nil), h.rota.Deal(&e.Place, cmp.Or(e.GasClaim, sliceGas)))
+		h.rounds.Count(1)
 		h.settle(h.w.log.settlement(e.Position, head))
 		h.watchers.Start(h.graph, t)
 	}
 	h.graph.Advance(last)
-	h.graph.RunThrough(through)
+	h.takeOver()
 	h.work()
 	h.announce()
 }
@@ -124,7 +110,7 @@ func (h *host) settle(note *entry.Settlement) {
 	case h.graph.Settle(h.w.noteFor(note)):
 		h.w.mark("host has inputs from the log", h, note.Position)
 		h.work()
-	case len(note.Inputs) == 0 && t.Inputs == nil && t.Outcome == nil && !t.Entry.Exact():
+	case len(note.Inputs) == 0 && t.Outcome == nil && !t.Entry.Exact():
 		h.w.mark("host has a settlement without inputs", h, note.Position)
 	}
 }
@@ -132,7 +118,7 @@ func (h *host) settle(note *entry.Settlement) {
 func (h *host) forget() {
 	h.watchers.DropUnwanted(h.graph)
 	h.graph.Forget()
-	h.outbox.Forget(h.w.now)
+	h.takeOver()
 	maps.DeleteFunc(h.watchers, func(_ entry.Position, all []schedule.Watcher) bool {
 		return h.w.now-all[0].Since.Sub(time.Time{}) > time.Second
 	})

@@ -22,7 +22,7 @@ type weather struct {
 	loss, duplication, lateness float64
 	notes                       spoilage
 	wrongNotes                  float64       // how many settlements differ from their entries' outcomes
-	runnersTurn                 time.Duration // unless it is 0, each group has another runner so often
+	sharesTurn                  time.Duration // unless it is 0, the replicas' shares change so often
 	errors                      float64       // how many of gateways' and lanes' calls fail, though they have had their effect
 	witnessDelay                time.Duration // added to each fetch from slowGroup
 	slowGroup                   entry.Group

@@ -22,9 +22,6 @@ func (h *host) progress() entry.Position {
 	if _, executed := h.graph.Prefix(); executed < h.graph.Watermark() || !h.current() {
 		return executed
 	}
-	if h.runner != h {
-		return h.runnerReached
-	}
 	return entry.Forever
 }
 
@@ -48,7 +45,7 @@ func (h *host) await(request *protocol.AwaitRequest, reply func(*entry.Outcome, 
 	}
 	h.called()
 	p := request.Position
-	t := h.graph.Find(p)
+	t := h.graph.Task(p)
 	if t != nil && t.Depth == 0 && p <= h.stored() && h.w.chance(h.w.amnesia) {
 		t = nil
 	}
@@ -80,7 +77,7 @@ func (h *host) storedOutcome(p entry.Position) (*entry.Outcome, status) {
 
 func (h *host) watch(p entry.Position, tell func(*entry.Outcome)) {
 	h.watchers[p] = append(h.watchers[p], schedule.Watcher{Tell: tell, Since: time.Time{}.Add(h.w.now)})
-	if t := h.graph.Find(p); t != nil {
+	if t := h.graph.Task(p); t != nil {
 		h.watchers.Start(h.graph, t)
 		h.work()
 	} else {
@@ -104,7 +101,7 @@ func (h *host) versions(wants []protocol.Want, newest bool, reply func(*protocol
 	}
 	try = func() bool {
 		answer, missing := h.witnesses(wants, newest)
-		switch t := h.graph.Find(missing); {
+		switch t := h.graph.Task(missing); {
 		case missing == 0:
 			reply(answer, answered)
 		case missing > h.graph.Watermark():

@@ -21,9 +21,11 @@ const (
 	// The node's table of health is asked about the group of a fetch that is watchAfter old, and again every watchEvery.
 	watchAfter = 25 * time.Millisecond
 	watchEvery = watchAfter / 2
-	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else it answers.
+	// A group that leaves a fetch unanswered for suspectAfter is taken to be down, whatever else than witnesses it answers.
 	suspectAfter = 250 * time.Millisecond
-	deafAfter    = 600 * time.Millisecond
+	// While it gives other witnesses it is only slow, and a fetcher that WaitsForSlow waits again, up to mostWaits times.
+	mostWaits = 6
+	deafAfter = 600 * time.Millisecond
 	// After hungAfter more, other groups are asked to recompute its entries. A group that is only busy would gain nothing from that.
 	hungAfter = 500 * time.Millisecond
 	// CheckAfter is how long an outcome may take before its groups are checked on. One that answers only pings would otherwise go unnoticed.
@@ -57,6 +59,8 @@ type Fetcher struct {
 	OnWitness func(k *entry.Key, tag uint64, w entry.Witness)
 	// OnReturn, if set, is told when a suspected group answers again.
 	OnReturn func(entry.Group)
+	// WaitsForSlow is for a caller whose other work does not wait behind a fetch.
+	WaitsForSlow bool
 	// Pages counts those that have been loaded.
 	Pages uint64
 
@@ -94,6 +98,7 @@ type group struct {
 	prompt, patient *Fetch
 	unanswered      int // prompt fetches that have been given up on. It is suspected while there are any
 	suspectedAt     time.Duration
+	witnessedAt     time.Duration
 	endOverdue      func()         // from Hosts.Overdue; nil unless it is suspected
 	reached         entry.Position // by its newest witness
 	address         common.Address // the last that it was asked about
@@ -110,7 +115,8 @@ type Fetch struct {
 	wants   []protocol.Want
 	tags    []uint64 // of the wants
 	prompt  bool
-	sentAt  time.Duration
+	sentAt  time.Duration // or when the present wait for it began
+	waits   int           // that have run out
 	waiters []*waiter
 	timed   *Fetch // of code: see WantCodeSoon
 }
@@ -304,7 +310,14 @@ func (f *Fetcher) watch() time.Duration {
 		if due := fetch.sentAt + suspectAfter; !fetch.Over && due > f.flushedAt {
 			return max(min(due, max(f.watchAt, fetch.sentAt+watchAfter)), now)
 		}
-		if f.sent.Pop(); !fetch.Over {
+		f.sent.Pop()
+		isOnlySlow := f.WaitsForSlow && fetch.prompt && fetch.group.witnessedAt > fetch.sentAt
+		switch fetch.waits++; {
+		case fetch.Over:
+		case isOnlySlow && fetch.waits < mostWaits:
+			fetch.sentAt = now
+			f.sent.Push(fetch)
+		default:
 			f.giveUp(fetch)
 		}
 	}
@@ -338,7 +351,7 @@ func (f *Fetcher) reportHung(g *group, since time.Duration) {
 
 func (f *Fetcher) answered(fetch *Fetch, witnesses []entry.Witness) {
 	if witnesses != nil {
-		f.deafSince, f.witnessedAt = 0, f.clock.Now()
+		f.deafSince, f.witnessedAt, fetch.group.witnessedAt = 0, f.clock.Now(), f.clock.Now()
 	}
 	for i := range fetch.wants {
 		k, tag := &fetch.wants[i].Key, fetch.tags[i]

@@ -47,3 +47,24 @@ func TestAGroupIsSuspectedOnceItIsDownOrOverdueAndUntilItAnswers(t *testing.T) {
 		}
 	}
 }
+
+// The group answers a fetch every 100 ms until it falls silent, but never the first.
+func TestAGroupThatGivesOtherWitnessesIsWaitedForLonger(t *testing.T) {
+	for silentAt, want := range map[time.Duration]time.Duration{0: suspectAfter, 400 * time.Millisecond: 3 * suspectAfter, time.Hour: mostWaits * suspectAfter} {
+		g := &silentGroup{downAt: step.Never}
+		f := New(&g.clock, predict.NewLog(&g.clock), cache.New(1, nil), g)
+		f.WaitsForSlow = true
+		first := f.Want(&entry.Key{}, 0)
+		for now := time.Duration(0); !first.Over; now += time.Millisecond {
+			g.clock.Advance(now)
+			if f.Flush(); now%(100*time.Millisecond) == 50*time.Millisecond && now < silentAt {
+				f.Want(&entry.Key{Kind: entry.Balance}, 0)
+				f.Flush()
+				g.answer(&protocol.WitnessReply{Witnesses: make([]entry.Witness, 1)}, nil)
+			}
+		}
+		if now := g.clock.Now(); now < want || now > want+watchEvery || !f.IsSuspected(0) {
+			t.Errorf("with a group that is silent from %v, the wait ended at %v; suspected: %v", silentAt, now, f.IsSuspected(0))
+		}
+	}
+}

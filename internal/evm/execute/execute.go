@@ -153,6 +153,30 @@ func (x *Executor) Complete(t *entry.Work, o *entry.Outcome) {
 	o.Inputs, o.Outputs = e.PackInputs(t.Inputs), e.PackOutputs(after)
 }
 
+// Adopt returns the outcome that another node has told, or nil unless that has the digest. It takes nothing on that node's word.
+func (x *Executor) Adopt(t *entry.Work, told entry.RunOutcome, digest uint64) *entry.Outcome {
+	if x.Crash = nil; told == nil {
+		return nil
+	}
+	o, err := told.Unpack(t)
+	if err != nil {
+		return nil
+	}
+	x.state.entry = t.Entry
+	for i := range o.Logs {
+		if !x.state.mayLog(&o.Logs[i]) { // which also sets the group
+			return nil
+		}
+	}
+	for i := range o.Code { // caches keep it
+		o.Code[i] = slices.Clone(o.Code[i])
+	}
+	if o.Digest = x.digest(*o, t.Entry.Rules); o.Digest != digest {
+		return nil
+	}
+	return o
+}
+
 // SumOfOwn is Sum for a whole outcome that this process has just computed. It saves digesting that a second time.
 func (x *Executor) SumOfOwn(t *entry.Work, o *entry.Outcome) (sum uint64, covered entry.Checksums) {
 	if t.Entry.Rules.Has(compat.DigestWithoutGroups) {

@@ -167,7 +167,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.log, p.permits = p.finisher.Log(), steady.New()
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.signers = signers.New(clock, world, p.log, config.Seed)
-	p.fetcher.OnReturn = p.unpark
+	p.fetcher.OnReturn, p.fetcher.WaitsForSlow = p.unpark, true
 	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
 	p.deadlines.due = map[time.Duration]*tick{}
 	Join(p)

@@ -15,8 +15,8 @@ import (
 
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/sharing"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -33,8 +33,6 @@ const (
 	fewStoredEvery = 300 * time.Millisecond
 	// forgetEvery is how long, at least, whole outcomes stay in memory for others to ask for.
 	forgetEvery = 500 * time.Millisecond
-	// A runner lags if an entry is not stored laggingTicks of those after it has heard of the entry's position.
-	laggingTicks = 2
 	// maxWait bounds how long a caller is kept waiting for a position.
 	maxWait        = time.Second
 	keptResults    = 8192
@@ -50,7 +48,7 @@ type Engine struct {
 	loading   singleflight.Group // of code
 	executors sync.Pool
 	follower  follower
-	sharing   sharing
+	shares    shares
 	fetcher   fetcher
 	outbox    outbox
 	referee   *remote.Referee
@@ -85,7 +83,7 @@ type Engine struct {
 func newEngine(ctx context.Context, h *Series, s *store.Store, stored entry.Position) *Engine {
 	e := &Engine{
 		Series: h, store: s, began: stored, rereading: h.doubts.next(stored, h.env.Network.Relays()),
-		outbox:    outbox{Outbox: runner.NewOutbox(stored)},
+		shares:    shares{rota: sharing.NewRota(h.env.Self.Name, h.env.Self.Group, sharing.SliceGas)},
 		follower:  follower{hurry: make(chan struct{}, 1), overtaken: make(chan struct{}, 1), called: make(chan struct{}, 1), placed: stored == 0},
 		readiness: readiness{changed: make(chan struct{}, 1)},
 		longRuns:  make(longRuns, longRunsAtOnce),
@@ -254,7 +252,7 @@ func (e *Engine) storePrefix() (int, error) {
 	if err := e.store.ApplyChecked(results, through); err != nil {
 		return 0, err
 	}
-	e.share(tasks, through)
+	e.metrics.count(tasks)
 	// In steps, because readers and runs wait for the lock.
 	for left := len(tasks); left > 0; left -= 2 * largestChunk {
 		e.mu.Lock()
@@ -268,7 +266,6 @@ func (e *Engine) storePrefix() (int, error) {
 	e.metrics.backlog.Set(float64(e.graph.Backlog()))
 	e.unlockAndStart()
 	e.metrics.stored.Set(float64(through))
-	e.checkSpeed()
 	return len(results), nil
 }
 
@@ -280,12 +277,9 @@ func appendResults(results []protocol.Result, tasks []*schedule.Task) []protocol
 }
 
 func (e *Engine) forget() error {
-	ticks, overdue, due := 0, entry.Position(0), entry.Position(0)
+	ticks, overdue := 0, entry.Position(0)
 	for range wait.Every(e.ctx, forgetEvery) {
-		if ticks++; ticks%laggingTicks == 0 {
-			due = e.checkPace(due)
-		}
-		if ticks%overdueTicks == 0 || !e.IsCurrent() {
+		if ticks++; ticks%overdueTicks == 0 || !e.IsCurrent() {
 			through := overdue
 			overdue = e.watermark()
 			e.loops.Go(func() error {
@@ -296,13 +290,13 @@ func (e *Engine) forget() error {
 		e.change(func() {
 			e.watchers.DropUnwanted(e.graph)
 			e.graph.Forget()
+			e.takeOver()
 			e.metrics.add(&e.graph.Counts)
 		})
 		if stored, _ := e.store.Position(); uint64(stored) < e.executed.Load() { // a batch's last run may wait long for its code
 			wait.Signal(e.unstored)
 		}
 		e.fetcher.forget()
-		e.outbox.forget()
 		e.dismissWatchers(func(_ entry.Position, since time.Time) bool { return time.Since(since) >= maxWait })
 	}
 	return e.ctx.Err()
@@ -351,7 +345,7 @@ func (e *Engine) until(ctx context.Context, check func() (missing entry.Position
 		}
 		e.called()
 		var progress <-chan struct{}
-		if t := e.graph.Find(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
+		if t := e.graph.Task(missing); missing <= e.graph.Watermark() && t != nil && t.Outcome == nil {
 			finished := make(chan struct{}, 1)
 			e.watch(missing, schedule.Watcher{Tell: func(*entry.Outcome) { wait.Signal(finished) }})
 			e.graph.Urge(t)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/schedule"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -31,14 +30,12 @@ const (
 	// A host stands by once nobody has waited for one of its entries for standbyAfter.
 	standbyAfter = 100 * time.Millisecond
 
-	// A quiet group works in cycles of longestRest: its runner fetches, runs and stores the entries, and the other replicas take the results at once.
+	// A quiet group works in cycles of longestRest: each replica fetches the entries, and one runs them for all.
 	// Longer cycles would save more, but witnesses would be older.
 	longestRest = 300 * time.Millisecond
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
-	// A host whose runner has not brought it to the end for staleAfter fetches the entries itself.
-	staleAfter = 1500 * time.Millisecond
 	// deafAfter is how long all relays may take over a position that is known to be saved.
 	deafAfter = 150 * time.Millisecond
 	// maxBacklog bounds the entries in memory. The rest wait at the relay.
@@ -73,24 +70,21 @@ var started = time.Now()
 
 // A follower is what an engine knows of the log's end.
 type follower struct {
-	current   atomic.Int64 // when the last request was sent whose end of the log has been reached
-	last      atomic.Uint64
-	dense     atomic.Bool // entries come so fast that asking for the watermark would bring it no sooner
-	deaf      atomic.Bool // no relay answers
-	resting   atomic.Bool // it stands by, so entries may be waiting at the relay
-	hurry     chan struct{}
-	overtaken chan struct{}
-	called    chan struct{}
-	calledAt  atomic.Int64
-	askedAt   atomic.Int64 // for a witness
-	// promptedAt is when a replica that gives witnesses last asked for results.
-	promptedAt atomic.Int64
+	current    atomic.Int64 // when the last request was sent whose end of the log has been reached
+	last       atomic.Uint64
+	dense      atomic.Bool // entries come so fast that asking for the watermark would bring it no sooner
+	deaf       atomic.Bool // no relay answers
+	resting    atomic.Bool // it stands by, so entries may be waiting at the relay
+	restsUntil atomic.Int64
+	hurry      chan struct{}
+	overtaken  chan struct{}
+	called     chan struct{}
+	calledAt   atomic.Int64
+	askedAt    atomic.Int64 // for a witness
 
 	// receiving is held while a reply is added, so that no two replies mingle.
 	receiving sync.Mutex
 	ends      step.FIFO[logEnd] // those that the watermark has yet to reach
-	newerEnd  logEnd            // becomes olderEnd once it is keepingUp/2 old
-	olderEnd  atomic.Pointer[logEnd]
 
 	// The engine's lock guards these.
 	wanted  entry.Position
@@ -108,10 +102,6 @@ type logEnd struct {
 // noteEnd is called with receiving held.
 func (f *follower) noteEnd(end logEnd, watermark entry.Position) {
 	f.last.Store(uint64(end.position))
-	if end.sent-f.newerEnd.sent >= keepingUp/2 {
-		f.olderEnd.Store(new(f.newerEnd))
-		f.newerEnd = end
-	}
 	f.ends.Push(end)
 	for f.ends.Len() > 0 && (f.ends.Peek().position <= watermark || end.sent-f.ends.Peek().sent > currentFor) {
 		if old := f.ends.Pop(); old.position <= watermark {
@@ -124,18 +114,18 @@ func (f *follower) noteEnd(end logEnd, watermark entry.Position) {
 }
 
 // IsCurrent reports whether the engine is near enough to the log's end to give witnesses.
-func (e *Engine) IsCurrent() bool { return e.heardEndWithin(currentFor) }
-
-func (e *Engine) heardEndWithin(age time.Duration) bool {
+func (e *Engine) IsCurrent() bool {
 	at := e.follower.current.Load()
-	return at != 0 && !e.follower.deaf.Load() && time.Since(started)-time.Duration(at) < age
+	return at != 0 && !e.follower.deaf.Load() && time.Since(started)-time.Duration(at) < currentFor
 }
 
-// followLog keeps one request open: at the group's runner for its next results or, on the runner, at a relay for the next entries.
+// Due returns how far the store should soon be, by what the engine has heard.
+func (e *Engine) Due() entry.Position { return entry.Position(e.follower.last.Load()) }
+
+// followLog keeps one request open at a relay, for the group's next entries.
 func (e *Engine) followLog() error {
 	for streak, got, current, rest := 0, 0, false, time.Duration(0); ; {
-		runner := e.chooseRunner()
-		e.follower.dense.Store(runner == nil && streak >= busyReplies && got >= denseEntries)
+		e.follower.dense.Store(streak >= busyReplies && got >= denseEntries)
 		was := current
 		if current = e.IsCurrent(); current != was {
 			wait.Signal(e.readiness.changed)
@@ -143,14 +133,7 @@ func (e *Engine) followLog() error {
 		var err error
 		e.awaitRoom()
 		sent := time.Now()
-		switch {
-		case runner == nil:
-			got, err = e.takeEntries(current, streak >= busyReplies)
-		case got > 0 || !current || e.Due() < e.watermark(): // the last, since such a runner will not keep this host current
-			got, err = e.takeResults(runner, busyPoll)
-		default:
-			got, err = e.takeResults(runner, idlePoll)
-		}
+		got, err = e.takeEntries(current, streak >= busyReplies)
 		if err != nil {
 			return err
 		}
@@ -164,20 +147,15 @@ func (e *Engine) followLog() error {
 		e.follower.resting.Store(resting)
 		if resting && got > 0 {
 			streak, rest = 0, e.pace().next(rest, got)
-			if runner == nil {
-				e.rest(rest)
-			} else { // it soon comes to wait at a runner that is no quicker, and then needs no timer
-				e.rest(rest*3/4 - time.Since(sent))
-			}
+			e.rest(rest)
 		}
 	}
 }
 
 // rest ends early if somebody comes to wait for an entry.
 func (e *Engine) rest(length time.Duration) {
-	if length <= 0 {
-		return
-	}
+	e.follower.restsUntil.Store(int64(time.Since(started) + length))
+	defer e.follower.restsUntil.Store(0)
 	select {
 	case <-time.After(length):
 	case <-e.follower.called:
@@ -232,7 +210,7 @@ func (e *Engine) takeEntries(current, busy bool) (got int, _ error) {
 			request.After = max(request.After, r.reply.Watermark)
 			next = e.requestEntries(request, patience)
 		}
-		got += e.receive(r.sent, r.reply, nil, 0)
+		got += e.receive(r.sent, r.reply)
 	}
 	return got, nil
 }
@@ -252,9 +230,9 @@ func (e *Engine) pace() pace {
 	return sparePace
 }
 
-// givesWitnesses reports whether witnesses come from this host, or from a replica that takes its results.
+// givesWitnesses reports whether witnesses come from this host, or from a replica that takes its outcomes.
 func (e *Engine) givesWitnesses() bool {
-	return e.isAskedForWitnesses() || time.Since(started)-time.Duration(e.follower.promptedAt.Load()) < idlePoll.timeout
+	return e.isAskedForWitnesses() || time.Since(started)-time.Duration(e.shares.toldAt.Load()) < 2*longestRest
 }
 
 // isAskedForWitnesses reports whether this host is asked first, or has lately been asked in place of that one.
@@ -296,7 +274,7 @@ func (e *Engine) awaitRoom() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for isFull(e.graph) && e.ctx.Err() == nil {
-		e.graph.RunThrough(e.graph.Watermark()) // no results are taken meanwhile
+		e.takeOver()
 		e.unlockAndStart()
 		time.Sleep(StoreEvery / 4)
 		e.mu.Lock()
@@ -314,8 +292,8 @@ func (e *Engine) followRequest() *protocol.FollowRequest {
 	return request
 }
 
-// receive adds a reply's entries, and returns how many were new. With them it adds what the runner has told of the entries up to toldThrough.
-func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []schedule.Told, toldThrough entry.Position) (got int) {
+// receive adds a reply's entries, and returns how many were new.
+func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
 	e.follower.receiving.Lock()
 	defer e.follower.receiving.Unlock()
 	began := time.Now()
@@ -325,7 +303,7 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 	e.follower.deaf.Store(false)
 	e.sealed.Store(uint64(reply.Sealed))
 	if n := len(reply.Entries); n > 0 {
-		e.followRules(reply.Entries[n-1].Rules)
+		e.env.FollowRules(reply.Entries[n-1].Rules)
 	}
 	e.env.Network.LearnPlacements(reply.Placements)
 	e.env.Network.NoteLeader(reply.Leader)
@@ -336,11 +314,6 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 			if e.graph.Settle(&settled[0]) {
 				e.metrics.settled.Inc()
 			}
-		}
-	}
-	tellUpTo := func(p entry.Position) {
-		for ; len(told) > 0 && told[0].Position <= p; told = told[1:] {
-			e.graph.Tell(&told[0])
 		}
 	}
 	fresh := reply.Entries
@@ -354,31 +327,28 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 			}
 		})
 	}
-	var messages [largestChunk]*evm.Message
+	var tasks [largestChunk]*schedule.Task
 	for left, size := fresh, firstChunk; len(left) > 0; size = min(2*size, largestChunk) {
 		entries, first := left[:min(size, len(left))], len(reply.Entries)-len(left)
 		left = left[len(entries):]
 		for i, en := range entries {
-			messages[i] = message(en)
+			tasks[i] = schedule.NewTask(en, e.env.Self.Group, message(en))
+			tasks[i].RecordSum = reply.Records[first+i]
 		}
 		e.change(func() {
+			e.listReplicas()
 			for i, en := range entries {
-				tellUpTo(en.Position - 1)
-				t := e.graph.Hold(en, messages[i])
-				if t != nil {
-					t.RecordSum = reply.Records[first+i]
-				}
-				tellUpTo(en.Position)
+				t := e.graph.Defer(tasks[i], e.deal(tasks[i]))
 				settleUpTo(en.Position)
 				e.watchers.Start(e.graph, t)
 			}
 		})
 	}
 	e.mu.Lock()
-	tellUpTo(entry.Forever)
 	settleUpTo(entry.Forever)
 	e.graph.Advance(reply.Watermark)
-	e.graph.RunThrough(toldThrough)
+	e.shares.rounds.Count(len(fresh))
+	e.takeOver()
 	e.follower.placed = e.follower.placed || reply.Last >= e.graph.Watermark()
 	e.announce()
 	if e.graph.Backlog() > 8*fewEntries {
@@ -388,7 +358,6 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply, told []sch
 	watermark := e.watermark()
 	e.metrics.watermark.Set(float64(watermark))
 	e.follower.noteEnd(logEnd{reply.Last, sent.Sub(started)}, watermark)
-	e.checkSpeed()
 	return len(fresh)
 }
 
@@ -445,7 +414,7 @@ func (e *Engine) fetchWatermarks() error {
 		if rpc.CodeOf(err) == rpc.Pruned {
 			return err
 		}
-		if err == nil && e.receive(sent, reply, nil, 0) > 0 && time.Since(sent) > peers.Patience/2 {
+		if err == nil && e.receive(sent, reply) > 0 && time.Since(sent) > peers.Patience/2 {
 			wait.Signal(e.follower.overtaken)
 		}
 	}

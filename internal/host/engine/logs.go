@@ -73,7 +73,7 @@ func (e *Engine) unstoredResults(ctx context.Context, request *protocol.LogsRequ
 		}
 		for _, t := range e.graph.Unstored(next, request.Last) {
 			switch {
-			case t.Outcome == nil && (t.Entry == nil || slices.ContainsFunc(t.Entry.Claims, mayEmit)): // one that the runner has told of has no entry
+			case t.Outcome == nil && slices.ContainsFunc(t.Entry.Claims, mayEmit):
 				e.graph.Urge(t)
 				missing = t.Position // the last is likely to end last
 			case missing == 0:

@@ -38,7 +38,7 @@ func newMetrics(f promauto.Factory) *metrics {
 			entry.Reverted:  executed.WithLabelValues("reverted"),
 			entry.Void:      executed.WithLabelValues("void"),
 		},
-		accepted:    counter("accepted_total", "The group's entries that were not run here, since its runner gave their results."),
+		accepted:    counter("accepted_total", "The group's entries that were not run here, since another replica told their outcomes."),
 		asked:       counter("asked_total", "Call results asked of other hosts."),
 		settled:     counter("settled_total", "Entries whose inputs came through the log."),
 		fromLead:    counter("from_lead_total", "Entries whose inputs were fetched from their lead, because somebody waited."),
@@ -57,6 +57,23 @@ func newMetrics(f promauto.Factory) *metrics {
 		settlementsDiffering: counter("settlements_differing_total", "Those that differed. Any is an alarm."),
 		referred:             counter("second_runs_total", "Runs that no settlement had matched, so that other nodes were asked to run the entry too."),
 		outvoted:             counter("outvoted_total", "Runs that lost against two others, and were not stored. Any is an alarm."),
+	}
+}
+
+// count takes the tasks that have just been stored.
+func (m *metrics) count(tasks []*schedule.Task) {
+	var executed [len(m.executed)]int
+	accepted := 0
+	for _, t := range tasks {
+		if t.IsAdopted() {
+			accepted++
+		} else {
+			executed[t.Outcome.Verdict]++
+		}
+	}
+	m.accepted.Add(float64(accepted))
+	for verdict := entry.Committed; verdict <= entry.Void; verdict++ {
+		m.executed[verdict].Add(float64(executed[verdict]))
 	}
 }
 

@@ -31,6 +31,7 @@ type runQueue struct {
 func (q *runQueue) take(tasks []*schedule.Task, atOnce int, through entry.Position) []*schedule.Task {
 	for len(q.running) < atOnce && len(q.waiting) > 0 && q.waiting[0].Position <= through {
 		t := heap.Pop(&q.waiting).(*schedule.Task)
+		t.Begin()
 		tasks, q.running = append(tasks, t), append(q.running, t.Position)
 	}
 	return tasks
@@ -52,6 +53,12 @@ func (e *Engine) queueOf(t *schedule.Task) *runQueue {
 func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 	prefix, executed := e.graph.Prefix()
 	e.executed.Store(uint64(executed))
+	through := e.graph.Runnable()
+	if through != entry.Forever {
+		e.graph.RunThrough(through) // no round ends while runs wait for room
+		wait.Signal(e.unstored)
+		wait.Signal(e.storeNow)
+	}
 	buffer = e.graph.Ready(buffer[:0])
 	for _, t := range buffer {
 		heap.Push(&e.queueOf(t).waiting, t)
@@ -60,15 +67,10 @@ func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 	unfinished := len(e.lightRuns.running) + len(e.lightRuns.waiting)
 	e.isCrowded.Store(unfinished >= 2*tasksAtOnce)
 	// A small batch is stored once, when its last run has ended.
-	isAmidBatch := unfinished > 0 && len(prefix) < 8*fewEntries
+	isAmidBatch := (unfinished > 0 || e.graph.AwaitsReplica()) && len(prefix) < 8*fewEntries
 	if executed != e.announced && !isAmidBatch {
 		e.announced = executed
 		wait.Signal(e.unstored)
-	}
-	through := e.graph.Runnable()
-	if through != entry.Forever {
-		wait.Signal(e.unstored)
-		wait.Signal(e.storeNow)
 	}
 	return e.heavyRuns.take(e.lightRuns.take(buffer[:0], lightAtOnce, through), heavyAtOnce, through)
 }
@@ -77,23 +79,25 @@ func (e *Engine) takeReady(buffer []*schedule.Task) []*schedule.Task {
 func (e *Engine) progress() *protocol.ProgressReply {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if runner := e.sharing.progress.Load(); runner != nil && e.sharing.following.Load() && e.IsCurrent() {
-		own := *runner
-		own.Light, own.Heavy = e.lightRuns.ended(runner.Light), e.heavyRuns.begun(runner.Heavy)
-		if taken := e.graph.Watermark(); taken < e.Due() { // otherwise it waits for results, which may wait for another group
-			own.Taken = taken
-		}
-		return &own
-	}
 	taken := e.graph.Watermark()
 	if e.IsCurrent() && taken >= entry.Position(e.follower.last.Load()) {
 		taken = entry.Forever
 	}
 	return &protocol.ProgressReply{
-		Taken: e.graph.Watermark(),
+		Taken: e.takenOrLeft(taken),
 		Light: e.lightRuns.ended(taken), LightAgoMs: e.lightRuns.ranAgoMs(),
 		Heavy: e.heavyRuns.begun(taken), HeavyAgoMs: e.heavyRuns.ranAgoMs(),
 	}
+}
+
+// takenOrLeft returns how far the host has the log, or leaves it at the relay by choice. The fewer entries come, the longer it rests.
+// If that passed for lag, a brake that had cut the rate would keep it low.
+func (e *Engine) takenOrLeft(taken entry.Position) entry.Position {
+	hasWork := len(e.lightRuns.running)+len(e.heavyRuns.running) > 0
+	if time.Since(started) < time.Duration(e.follower.restsUntil.Load()) && !hasWork {
+		return taken
+	}
+	return e.graph.Watermark()
 }
 
 func (q *runQueue) ranAgoMs() int64 {

@@ -18,7 +18,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/node/nodetest"
 )
@@ -115,21 +114,21 @@ func TestProgressStopsAtTheLinkOfAChainThatIsRunning(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatTrailsItsRunnerSaysSo(t *testing.T) {
-	if clocktest.Run(t, TestAReplicaThatTrailsItsRunnerSaysSo) {
+// Gateways brake a group whose hosts lack the log, and hosts rest the longer the fewer entries they get.
+func TestAHostThatRestsWithNothingToDoDoesNotSeemToLag(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatRestsWithNothingToDoDoesNotSeemToLag) {
 		return
 	}
 	e := idleEngine(t.Context(), t, nodetest.New(t, cluster.Shape{}))
 	e.follower.current.Store(int64(time.Since(started)) + 1)
-	e.sharing.following.Store(true)
-	e.sharing.progress.Store(&protocol.ProgressReply{Light: entry.Forever, Heavy: entry.Forever, Taken: 900})
-	e.sharing.offered.Store(700)
 	e.graph.Advance(100)
-	if got := e.progress().Taken; got != 100 {
-		t.Errorf("it has taken 100 of the 700 that it was offered, and says %d", got)
+	go e.rest(longestRest)
+	time.Sleep(longestRest / 2)
+	if got := e.progress().Taken; got != entry.Forever {
+		t.Errorf("while it rests, it says that it has the log only up to %d", got)
 	}
-	e.graph.Advance(700)
-	if got := e.progress().Taken; got != 900 {
-		t.Errorf("it has taken all that it was offered, and says %d where its runner says 900", got)
+	time.Sleep(longestRest)
+	if got := e.progress().Taken; got != 100 {
+		t.Errorf("it has the log up to 100 and wants more, and says %d", got)
 	}
 }

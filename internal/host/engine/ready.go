@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"weft.dev/weft/internal/model/entry"
@@ -22,8 +21,6 @@ const reviewEvery = time.Second
 type readiness struct {
 	changed chan struct{}
 	lag     node.Lag
-	// caughtUp says that the engine has run all that was in the log when it came to hear the end. Only then may replicas follow it.
-	caughtUp atomic.Bool
 
 	// The engine's lock guards these.
 	stuck entry.Position // an entry that crashes, or for which an input was nowhere to be had
@@ -92,7 +89,6 @@ func (e *Engine) showReadiness() error {
 			fed = 0
 		}
 		e.mu.Unlock()
-		e.readiness.caughtUp.Store(current && goal <= executed)
 
 		cause := "its disk may hang"
 		if fed < StillAfter {

@@ -7,8 +7,8 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/evm/execute"
-	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/schedule"
+	"weft.dev/weft/internal/host/sharing"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
@@ -24,6 +24,7 @@ type executor struct {
 	*execute.Executor
 	reader  codeReader
 	scratch []byte
+	runs    []byte // of the present batch, to tell the other replicas
 }
 
 // message decodes a transaction ahead of its turn. The gateway has checked it.
@@ -78,18 +79,28 @@ func (e *Engine) execute(batch []*schedule.Task) {
 				e.finish(t, outcomes[i])
 			}
 		}
+		isLast := len(e.lightRuns.running)+len(e.lightRuns.waiting) == 0 && e.follower.resting.Load()
 		ready := e.unlockAndAsk()
 		batch = e.firstBatch(ready)
 		e.start(ready[len(batch):])
+		e.tell(x.runs, isLast)
+		x.runs = x.runs[:0]
 	}
 }
 
 // runTask returns nil if the engine has stopped, or the EVM has crashed.
 func (e *Engine) runTask(x *executor, t *schedule.Task) *entry.Outcome {
-	x.reader.begin(t.Entry, heavy(t))
-	outcome := e.longRuns.run(x.Executor, t, &x.reader)
-	if x.reader.end(); outcome == nil {
-		return nil
+	outcome := x.Adopt(&t.Work, t.Shortcut.Outcome, t.Shortcut.Digest)
+	if outcome == nil {
+		t.Shortcut = schedule.Shortcut{}
+		x.reader.begin(t.Entry, heavy(t))
+		outcome = e.longRuns.run(x.Executor, t, &x.reader)
+		if x.reader.end(); outcome == nil {
+			return nil
+		}
+		if t.Depth == 0 && e.hasReplicas() {
+			x.runs = sharing.Append(x.runs, &x.scratch, outcome)
+		}
 	}
 	e.addCode(outcome)
 	if t.Depth == 0 {
@@ -116,5 +127,4 @@ func prepare(scratch *[]byte, t *schedule.Task, o *entry.Outcome, g entry.Group)
 	t.Result = new(protocol.ResultOf(t.Entry, o, g))
 	*scratch = stored.AppendResult((*scratch)[:0], t.Result)
 	t.Result.Encoded = slices.Clone(*scratch)
-	t.Shared = runner.Share(scratch, t.Result, o)
 }

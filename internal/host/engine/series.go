@@ -1,7 +1,7 @@
 // Package engine executes a group's part of the log, and answers for the state that this yields.
 //
 // An Engine begins where a store ends. It fetches the group's entries, finds their inputs, runs them or takes
-// the results of the group's runner, and appends the results to the store. Package schedule decides what may run;
+// other replicas' outcomes, and appends the results to the store. Package schedule decides what may run;
 // the engine supplies the sockets, the cores and the time. It repairs nothing: when the log no longer reaches
 // back to the store, or the store fails, it returns an error, and package host finds another way.
 //
@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/host/runner"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -33,7 +32,6 @@ type Series struct {
 	metrics *metrics
 	running atomic.Pointer[Engine] // nil while there is nothing to answer from
 	sealed  atomic.Uint64          // the position up to which history has the log
-	rota    rota
 	thrift  *thrift
 	late    chan struct{}
 	code    *codecache.Cache
@@ -43,7 +41,7 @@ type Series struct {
 
 func newSeries(env *node.Env) *Series {
 	return &Series{
-		env: env, metrics: newMetrics(env.Metrics), rota: rota{Rota: runner.NewRota(env.Self.Name)},
+		env: env, metrics: newMetrics(env.Metrics),
 		thrift: newThrift(len(env.Cluster.WithRole(cluster.Host))), code: codecache.New(codeCacheBytes),
 		late: make(chan struct{}, 1),
 	}

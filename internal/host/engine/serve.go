@@ -23,7 +23,13 @@ func (h *Series) serve() {
 	handle(h, protocol.Owners, (*Engine).owners)
 	handle(h, protocol.Slots, (*Engine).slots)
 	handle(h, protocol.Digest, (*Engine).digest)
-	handle(h, protocol.Confirmed, (*Engine).confirmed)
+	protocol.Tell.HandleInline(h.env.Server, func(ctx context.Context, request *protocol.TellRequest, reply func(*protocol.None, error)) {
+		if e := h.Running(); e != nil {
+			reply(new(protocol.None), e.hear(rpc.CallerName(ctx), request))
+		} else {
+			reply(nil, NotReady(h.env))
+		}
+	})
 	// Inline, since a goroutine would queue behind the very runs that it is to tell of.
 	protocol.Progress.HandleInline(h.env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.ProgressReply, error)) {
 		if e := h.Running(); e != nil {
@@ -141,7 +147,7 @@ func (e *Engine) urgeWriter(k entry.Key, p entry.Position) {
 		return
 	}
 	if _, unfinished := e.graph.At(k, p); unfinished != 0 {
-		e.graph.Urge(e.graph.Find(unfinished))
+		e.graph.Urge(e.graph.Task(unfinished))
 	}
 }
 
@@ -204,7 +210,7 @@ func (e *Engine) await(request *protocol.AwaitRequest, reply func(*entry.Outcome
 
 	e.mu.Lock()
 	defer e.unlockAndStart()
-	switch t := e.graph.Find(p); {
+	switch t := e.graph.Task(p); {
 	case e.ctx.Err() != nil:
 		tell(nil)
 	case t != nil && t.Outcome != nil:

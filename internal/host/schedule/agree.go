@@ -81,6 +81,7 @@ func (g *Graph) Agree(t *Task, o *entry.Outcome) {
 func (g *Graph) finalize(t *Task, o *entry.Outcome) {
 	g.memory.outcomes -= t.bytes
 	t.stage, t.Outcome, t.run, t.StopAsking = agreed, o, nil, nil
+	t.isAdopted, t.Shortcut = t.Shortcut.Outcome != nil, Shortcut{}
 	t.Inputs, t.Data, t.Code, t.told, t.note = nil, nil, nil, nil, nil
 	t.slot.used, g.finished = g.generation, append(g.finished, t)
 	g.offer(t.slot, o)

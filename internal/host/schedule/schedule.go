@@ -4,7 +4,7 @@
 // input may come from anywhere because it is a pure function of the log.
 //
 // A Graph does no I/O. Its caller adds the group's entries in log order, and
-// after each call takes Ready, Needs, Urged and Unmatched. It runs each ready task, on any core,
+// after each call takes Ready, Needs, Urged and Unmatched. It calls Begin for each ready task, runs it on any core,
 // and calls Finish. It has other nodes run each unmatched task, and calls Agree.
 // It meets each need with Learn or, if nobody answers, with
 // Recompute, and calls Abandon, and later Retry, if it can do neither. Now and then it stores Prefix and calls Stored, Shed and Forget.
@@ -13,15 +13,13 @@
 // Only one host has to Start an entry and collect its inputs: the one in the lead
 // group that the gateway asks. The others hold it until the log brings those inputs to Settle.
 //
-// Only one replica of a group has to run an entry. The others Defer theirs, Tell the graph that replica's
-// results, and call RunThrough to run the entries that are left.
+// Only one replica of a group has to run an entry. The others Defer it, Tell the graph that replica's
+// outcome, and call NextRound now and then to run the entries that are left.
 package schedule
 
 import (
 	"cmp"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -37,12 +35,14 @@ type Task struct {
 	RecordSum entry.RecordSum
 
 	Outcome *entry.Outcome // nil until it is agreed: see agree.go
-	// Result is what the group stores of the outcome. The caller sets it and Shared, unless the task IsAccepted.
+	// Result is what the group stores of the outcome. The caller sets it.
 	Result *protocol.Result
-	Shared []byte // what a runner tells its replicas
+	// Shortcut is set by Begin. The caller clears it if that has not stood for the run.
+	Shortcut Shortcut
 	// StopAsking, which the caller may set for a task that is Unmatched, is called if its settlement matches first.
 	StopAsking func()
 
+	outline
 	slot    *slot
 	missing int
 	stage   stage
@@ -50,16 +50,17 @@ type Task struct {
 	since   int // the generation in which it came
 
 	wasWatched bool           // it is a recomputation that a caller has asked for, and may ask for again
+	isAdopted  bool           // its Shortcut has stood for its run
 	hurried    bool           // somebody waits for it
 	run        *entry.Outcome // this host's, from Finish until there is an Outcome
 
 	heldBytes int               // what it takes beyond the ordinary from the start
-	told      *Told             // the runner's result
+	ahead     uint64            // the replicas that are to run it sooner, as a set of the caller's
+	dueRound  int               // in which it no longer waits for those
+	told      entry.RunOutcome  // by another replica
 	note      *entry.Settlement // its settlement, until there is an Outcome
 	noted     bool              // that has been looked at for inputs, and has decided Doomed
 }
-
-func (t *Task) needsNoInputs() bool { return t.Entry.Exact() || t.Entry.IsStep() }
 
 // Waiters is how many inputs of other tasks wait for this one.
 func (t *Task) Waiters() int { return len(t.slot.waiters) }
@@ -116,9 +117,8 @@ type Graph struct {
 	generation int
 	recomputed int // the last generation in which anything was
 
-	deferredAfter entry.Position // entry.Forever unless another replica is the runner
-
-	memory memory
+	sharing sharing
+	memory  memory
 
 	ready     []*Task
 	urged     []*Task
@@ -130,9 +130,9 @@ type Graph struct {
 // New returns the graph of a host that has stored everything up to a position.
 func New(group entry.Group, stored entry.Position) *Graph {
 	return &Graph{
-		group: group, watermark: stored, deferredAfter: entry.Forever,
+		group: group, watermark: stored,
+		sharing:   sharing{early: map[entry.Position]entry.RunOutcome{}},
 		slots:     map[entry.Position]*slot{},
-		writes:    writeLog{newest: map[uint64]int{}},
 		published: map[entry.Key][]entry.Witness{},
 	}
 }
@@ -149,8 +149,8 @@ func (g *Graph) Recompute(e *entry.Entry, note *entry.Settlement, data any) {
 	if s.task != nil {
 		return
 	}
-	t := &Task{Work: entry.Work{Entry: e}, Position: e.Position, Data: data, Depth: 1, slot: s, stage: urged, hurried: true}
-	s.task = t
+	t := NewTask(e, g.group, data)
+	t.Depth, t.slot, t.stage, t.hurried, s.task = 1, s, urged, true, t
 	for _, w := range s.waiters {
 		t.Depth = max(t.Depth, w.task.Depth+1)
 		if w.task.Depth == 0 {
@@ -195,15 +195,8 @@ func (g *Graph) Start(t *Task) bool {
 	}
 	e := t.Entry
 	t.stage = started
-	t.Inputs = make([]common.Hash, len(e.Claims))
-	for i := range e.Claims {
-		c := &e.Claims[i]
-		switch {
-		case c.Writer == 0:
-			t.Inputs[i] = c.Value
-		case t.Depth == 0:
-			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
-		case !g.fromPublished(t, i):
+	for _, i := range t.stamped {
+		if c := &e.Claims[i]; t.Depth == 0 || !g.fromPublished(t, i) {
 			g.await(waiter{t, i}, Need{c.Writer, c.Group, c.Lead})
 		}
 	}

@@ -25,40 +25,37 @@ const (
 	ran       // and waits for its settlement
 	unmatched // other nodes are running it
 	agreed
-	accepted // it has the runner's result
 )
 
 // Hold takes the group's next entry, unless it is not beyond the watermark. If its
 // witnesses are not enough, it waits for Settle, Urge or Start.
-func (g *Graph) Hold(e *entry.Entry, data any) *Task {
+func (g *Graph) Hold(e *entry.Entry, data any) *Task { return g.Defer(NewTask(e, g.group, data), 0) }
+
+// Defer is Hold for a new task that a set of other replicas, which may be empty, is to run sooner than this one. See told.go.
+func (g *Graph) Defer(t *Task, ahead uint64) *Task {
+	e := t.Entry
 	if e.Position <= g.watermark {
 		return nil
 	}
 	g.watermark = e.Position
-	t := &Task{Work: entry.Work{Entry: e}, Position: e.Position, Data: data, slot: g.slot(e.Position), since: g.generation, heldBytes: excess(entryBytes(e))}
-	t.slot.task = t
+	if s := g.slots[e.Position]; s != nil {
+		t.slot = s
+	}
+	g.slots[e.Position], t.slot.position, t.slot.task, t.slot.used = t.slot, e.Position, t, g.generation
+	t.since, t.told = g.generation, g.sharing.takeEarly(e.Position)
 	g.own = append(g.own, t)
 	g.memory.entries += t.heldBytes
-	g.creations += g.creationsOf(t)
+	g.creations += t.creations
 	if !e.IsStep() {
-		g.unsettled = append(g.unsettled, t)
+		t.ahead, g.unsettled = ahead, append(g.unsettled, t)
 	}
-	if t.needsNoInputs() && !g.isDeferred(t) {
+	if t.needsNoInputs() && !t.isDeferred() {
 		g.Start(t)
 	}
 	if t.Waiters() > 0 { // a recomputed entry got here first
 		g.Urge(t)
 	}
 	return t
-}
-
-func (g *Graph) creationsOf(t *Task) (n int) {
-	for i := 0; t.Entry != nil && i < len(t.Entry.Claims); i++ {
-		if c := &t.Entry.Claims[i]; c.Kind == entry.Code && c.Write && c.Group == g.group {
-			n++
-		}
-	}
-	return n
 }
 
 // Add is Hold and Start, for a caller that expects no settlements.
@@ -87,7 +84,10 @@ func (g *Graph) Settle(note *entry.Settlement) bool {
 	if t.note = note; t.stage >= ran {
 		g.match(t)
 	}
-	return t.stage < settled && !g.isDeferred(t) && g.takeInputs(t)
+	if t.isDeferred() && g.defers(t) {
+		return false
+	}
+	return t.stage < settled && g.takeInputs(t)
 }
 
 // SettleByLead is Settle for the answer of the task's lead, which has the protocol.InputsPart. A host tells only agreed outcomes.
@@ -101,13 +101,12 @@ func (g *Graph) takeInputs(t *Task) bool {
 	// A void entry has the same outcome whatever made it so. So its own verdict can stand for that of its
 	// sender's previous attempt, and recomputation follows a busy sender's attempts only as far as they are unsettled.
 	t.noted, t.Doomed = true, t.Entry.Previous != 0 && t.note.Verdict == entry.Void
-	inputs, ok := t.Entry.UnpackInputs(t.note.Inputs)
-	if !ok {
+	if !t.unpackInputs(t.note.Inputs) {
 		g.Urge(t)
 		return false
 	}
 	g.withdraw(t)
-	if t.Inputs, t.stage = inputs, settled; !t.note.IsAgreed() {
+	if t.stage = settled; !t.note.IsAgreed() {
 		g.preferOwnOutcomes(t)
 	}
 	g.release(t)
@@ -155,7 +154,7 @@ func (g *Graph) Urge(t *Task) {
 				g.Urge(writer)
 			}
 		}
-	case t.stage != held || t.Entry == nil:
+	case t.stage != held:
 	case t.needsNoInputs():
 		g.Start(t)
 	case t.note != nil && !t.noted:
@@ -173,9 +172,7 @@ func (g *Graph) UrgeThrough(p entry.Position) {
 		if t.Position > p {
 			return
 		}
-		if t.told == nil || t.stage != held { // the runner's result counts as soon as the store could take it
-			g.Urge(t)
-		}
+		g.Urge(t)
 	}
 }
 
@@ -196,7 +193,7 @@ func (g *Graph) urgeOld() {
 	most := max(givenUpGrowth*len(g.givenUp), firstGivenUp)
 	g.givenUp = nil
 	for _, t := range g.unsettled {
-		if !t.hurried && t.stage < agreed && t.told == nil && t.since < g.generation-heldGenerations && len(g.givenUp) < most {
+		if !t.hurried && t.stage < agreed && t.since < g.generation-heldGenerations && len(g.givenUp) < most {
 			g.givenUp = append(g.givenUp, t)
 			g.Urge(t)
 		}

@@ -24,8 +24,10 @@ import (
 //	finish at=P [void] [digest=D]     adds 1 to each key written, unless void
 //	agree at=P values=(CLAIM,…)     what two runs have given
 //	learn at=P values=(CLAIM,…) [void]
-//	defer
-//	tell at=P [values=(CLAIM,…)]     the runner's result
+//	defer at=P ahead=SET …     like hold
+//	tell at=P     another replica's outcome
+//	round
+//	run-through at=P
 //	newest key=K
 //	store
 //	forget
@@ -77,6 +79,9 @@ func describe(t *Task) string {
 	}
 	if t.Doomed {
 		s += ", doomed"
+	}
+	if t.Begin(); t.Shortcut.Outcome != nil {
+		s += fmt.Sprintf(", with a shortcut to digest %d", t.Shortcut.Digest)
 	}
 	if t.Depth > 0 {
 		s += fmt.Sprintf(", at depth %d", t.Depth)
@@ -161,13 +166,17 @@ func play(t *testing.T, g *Graph, d *datadriven.TestData, out *strings.Builder) 
 			g.Agree(g.Task(e.Position), o)
 		}
 	case "defer":
-		g.Defer()
+		var ahead uint64
+		d.ScanArgs(t, "ahead", &ahead)
+		g.Defer(NewTask(e, 0, nil), ahead)
 	case "tell":
-		told := &Told{Position: e.Position}
-		for _, c := range claims(d, "values") {
-			o.Changes, told.Result.Outcome = append(o.Changes, entry.Change{Key: c.Key, After: c.Value}), o
+		g.Tell(Told{e.Position, entry.RunOutcome{1}})
+	case "round":
+		if late := g.NextRound(); late != 0 {
+			fmt.Fprintf(out, "the replicas %b are late\n", late)
 		}
-		g.Tell(told)
+	case "run-through":
+		g.RunThrough(e.Position)
 	case "finish":
 		task := g.Task(e.Position)
 		for i, c := range task.Entry.Claims {

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"sort"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/entry"
@@ -76,7 +78,7 @@ func (g *Graph) Creations() int { return g.creations }
 func (g *Graph) Prefix() (tasks []*Task, through entry.Position) {
 	for ; g.executed < len(g.own); g.executed++ {
 		t := g.own[g.executed]
-		if t.Outcome == nil && !g.accept(t) {
+		if t.Outcome == nil {
 			break
 		}
 		g.memory.prefix += t.bytes
@@ -94,7 +96,7 @@ func (g *Graph) Unstored(first, last entry.Position) []*Task {
 }
 
 // Stored notes that the store has the first n tasks of Prefix, and takes them out of the list that it returned.
-// They keep their outcomes, but may lose their entries and results.
+// They keep their outcomes, but may lose their entries and results. Whoever wants an adopted one asks the store.
 func (g *Graph) Stored(n int) {
 	if n > g.executed {
 		panic("schedule: a task is stored that Prefix has not given")
@@ -102,14 +104,17 @@ func (g *Graph) Stored(n int) {
 	for _, t := range g.own[:n] {
 		g.memory.entries -= t.heldBytes
 		g.memory.prefix -= t.bytes
-		g.creations -= g.creationsOf(t)
+		g.creations -= t.creations
 	}
 	if n > 0 {
 		g.writes.dropThrough(g.own[n-1].Position)
 	}
 	for _, t := range g.own[:n] {
-		if !t.hurried { // otherwise the caller may still be asking for its inputs
-			t.Entry, t.Result, t.Shared = nil, nil, nil
+		if t.hurried { // the caller may still be asking for its inputs
+			continue
+		}
+		if t.Entry, t.Result = nil, nil; t.isAdopted && t.Waiters() == 0 {
+			delete(g.slots, t.Position)
 		}
 	}
 	clear(g.own[:n]) // or the array would keep their outcomes
@@ -121,6 +126,7 @@ func (g *Graph) Stored(n int) {
 func (g *Graph) Forget() {
 	g.generation, g.finished = g.generation+1, nil
 	g.urgeOld()
+	g.sharing.forgetEarly(g.watermark)
 	unstored := g.watermark + 1
 	if len(g.own) > 0 {
 		unstored = g.own[0].Position
@@ -138,6 +144,10 @@ func (g *Graph) Forget() {
 	if g.recomputed < g.generation-1 {
 		clear(g.published)
 	}
+}
+
+func (g *Graph) search(p entry.Position) int {
+	return sort.Search(len(g.own), func(i int) bool { return g.own[i].Position >= p })
 }
 
 // Passed reports whether all the group's entries up to p have gone to the store.

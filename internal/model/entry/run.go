@@ -70,7 +70,8 @@ func (p RunOutcome) Unpack(w *Work) (*Outcome, error) {
 	if o.Verdict < Committed || o.Verdict > Void {
 		r.Fail()
 	}
-	after := append([]common.Hash(nil), w.Inputs...)
+	var few [32]common.Hash
+	after := append(few[:0], w.Inputs...)
 	for i := range e.Claims {
 		if e.Claims[i].Write && o.Verdict != Void {
 			r.Word(&after[i])

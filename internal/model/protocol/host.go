@@ -65,10 +65,10 @@ type WitnessReply struct {
 
 // A ProgressReply has the positions up to which a host has run the light entries and begun the heavy ones, but for those
 // that lack an input. They are entry.Forever if it has no work, and knows of no more of the log than it has.
-// A replica that takes its runner's results repeats what the runner has last said.
+// An entry that it has left to another replica does not count.
 type ProgressReply struct {
 	Light, Heavy entry.Position
-	Taken        entry.Position // up to here it has the log, or as much as it has taken of the results that it was offered
+	Taken        entry.Position // up to here it has the log; entry.Forever while it rests with nothing to do
 	// The positions move in jumps, which may be seconds apart on a swamped host. These say how long ago a run of each kind ended, or are 0 if none has.
 	LightAgoMs, HeavyAgoMs int64
 }
@@ -308,6 +308,7 @@ type StockReply struct {
 	DiskBytes      uint64
 	Disputed       bool // its replicas disagree, and none has a majority
 	Stranded       bool // the log no longer reaches back to Stored
+	Lags           bool // it follows the log, but is a second or more behind
 	Damaged        bool // so it gives no snapshot
 	Unchecked      bool // some of its results may rest on one run
 	Abstains       bool // it has copied such results, so Tally may only repeat another host's
@@ -334,15 +335,4 @@ type Tally struct {
 func SumOf(r *Record, payer uint16, digest uint64) uint64 {
 	place := entry.Place{Position: r.Position, Block: r.Block, Time: r.Time, Index: r.Index, FirstLog: r.FirstLog}
 	return entry.SumOfResult(&r.Hash, &r.BlockHash, &place, payer, digest)
-}
-
-// IsInLog reports whether the sum is that of an element of a batch's Entries, and of its settlement, which may be nil.
-// It never is unless the settlement IsAgreed. Nor is it if the entry has moves, which no digest covers.
-func (s ResultSum) IsInLog(b *entry.PackedBatch, i int, settlement entry.PackedSettlement) bool {
-	e := b.Entries[i]
-	note, err := settlement.UnpackNote()
-	if err != nil || !note.IsAgreed() || e.HasMoves() {
-		return false
-	}
-	return s == ResultSum{e.Position(), b.SumOfResult(i, note.Digest)}
 }

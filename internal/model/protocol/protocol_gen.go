@@ -2750,172 +2750,6 @@ func (z CompareBatchReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ConfirmedReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Stretches)))
-	for za0001 := range z.Stretches {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendBytes(o, z.Stretches[za0001].Data)
-	}
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	o, err = z.Reached.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Reached")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Rules))
-	o, err = z.Progress.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Progress")
-		return
-	}
-	o = msgp.AppendBool(o, z.Lagging)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ConfirmedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stretches")
-		return
-	}
-	if cap(z.Stretches) >= int(zb0002) {
-		z.Stretches = (z.Stretches)[:zb0002]
-	} else {
-		z.Stretches = make([]Stretch, zb0002)
-	}
-	for za0001 := range z.Stretches {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Stretches", za0001)
-			return
-		}
-		if zb0003 != 1 {
-			err = msgp.ArrayError{Wanted: 1, Got: zb0003}
-			return
-		}
-		z.Stretches[za0001].Data, bts, err = msgp.ReadBytesBytes(bts, z.Stretches[za0001].Data)
-		if err != nil {
-			err = msgp.WrapError(err, "Stretches", za0001, "Data")
-			return
-		}
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Through")
-			return
-		}
-		z.Through = entry.Position(zb0004)
-	}
-	bts, err = z.Reached.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reached")
-		return
-	}
-	{
-		var zb0005 uint8
-		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules")
-			return
-		}
-		z.Rules = compat.Version(zb0005)
-	}
-	bts, err = z.Progress.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Progress")
-		return
-	}
-	z.Lagging, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lagging")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ConfirmedReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Stretches {
-		s += 1 + msgp.BytesPrefixSize + len(z.Stretches[za0001].Data)
-	}
-	s += msgp.Uint64Size + z.Reached.Msgsize() + msgp.Uint8Size + z.Progress.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ConfirmedRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.After))
-	o = msgp.AppendUint16(o, z.WaitMs)
-	o = msgp.AppendBool(o, z.Prompt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ConfirmedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "After")
-			return
-		}
-		z.After = entry.Position(zb0002)
-	}
-	z.WaitMs, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitMs")
-		return
-	}
-	z.Prompt, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prompt")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ConfirmedRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ContentionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
@@ -6768,8 +6602,8 @@ func (z FleetVerb) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Part.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Part")
@@ -6797,10 +6631,6 @@ func (z *FollowFields) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Matched)))
-	for za0003 := range z.Matched {
-		o = msgp.AppendBool(o, z.Matched[za0003])
-	}
 	o = msgp.AppendUint64(o, uint64(z.Sealed))
 	o, err = z.Reached.MarshalMsg(o)
 	if err != nil {
@@ -6819,8 +6649,8 @@ func (z *FollowFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Part.UnmarshalMsg(bts)
@@ -6893,32 +6723,14 @@ func (z *FollowFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Matched")
-		return
-	}
-	if cap(z.Matched) >= int(zb0006) {
-		z.Matched = (z.Matched)[:zb0006]
-	} else {
-		z.Matched = make([]bool, zb0006)
-	}
-	for za0003 := range z.Matched {
-		z.Matched[za0003], bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Matched", za0003)
-			return
-		}
-	}
 	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sealed")
 			return
 		}
-		z.Sealed = entry.Position(zb0007)
+		z.Sealed = entry.Position(zb0006)
 	}
 	bts, err = z.Reached.UnmarshalMsg(bts)
 	if err != nil {
@@ -6948,15 +6760,15 @@ func (z *FollowFields) Msgsize() (s int) {
 			s += z.Known[za0002].Msgsize()
 		}
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Matched) * (msgp.BoolSize)) + msgp.Uint64Size + z.Reached.Msgsize() + msgp.StringPrefixSize + len(z.Leader)
+	s += msgp.Uint64Size + z.Reached.Msgsize() + msgp.StringPrefixSize + len(z.Leader)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.After))
 	o = msgp.AppendUint64(o, uint64(z.Need))
@@ -6968,19 +6780,6 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Unsettled[za0001]))
 	}
 	o = msgp.AppendBool(o, z.WantKnown)
-	o = msgp.AppendUint64(o, uint64(z.Through))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Told)))
-	for za0002 := range z.Told {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, uint64(z.Told[za0002].Position))
-		o = msgp.AppendUint64(o, z.Told[za0002].Sum)
-	}
-	o, err = z.Vouched.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Vouched")
-		return
-	}
 	return
 }
 
@@ -6992,8 +6791,8 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -7069,64 +6868,13 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "WantKnown")
 		return
 	}
-	{
-		var zb0008 uint64
-		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Through")
-			return
-		}
-		z.Through = entry.Position(zb0008)
-	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Told")
-		return
-	}
-	if cap(z.Told) >= int(zb0009) {
-		z.Told = (z.Told)[:zb0009]
-	} else {
-		z.Told = make([]ResultSum, zb0009)
-	}
-	for za0002 := range z.Told {
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Told", za0002)
-			return
-		}
-		if zb0010 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
-			return
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Told", za0002, "Position")
-				return
-			}
-			z.Told[za0002].Position = entry.Position(zb0011)
-		}
-		z.Told[za0002].Sum, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Told", za0002, "Sum")
-			return
-		}
-	}
-	bts, err = z.Vouched.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vouched")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Told) * (14 + msgp.Uint64Size + msgp.Uint64Size)) + z.Vouched.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -17875,52 +17623,6 @@ func (z *Result) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ResultSum) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendUint64(o, z.Sum)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ResultSum) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = entry.Position(zb0002)
-	}
-	z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sum")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ResultSum) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Returned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -21491,9 +21193,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Oldest"
-	o = append(o, 0x8b, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8c, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -21510,6 +21212,9 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranded"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Stranded)
+	// string "Lags"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.Lags)
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
@@ -21599,6 +21304,12 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranded")
 				return
 			}
+		case "Lags":
+			z.Lags, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
 		case "Damaged":
 			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -21682,7 +21393,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -21787,42 +21498,6 @@ func (z *StreamRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StreamRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Stretch) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stretch) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Stretch) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 
@@ -24438,6 +24113,42 @@ func (z *TeamsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TeamsRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint64Size + 4 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TellRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Outcomes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TellRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Outcomes, bts, err = msgp.ReadBytesBytes(bts, z.Outcomes)
+	if err != nil {
+		err = msgp.WrapError(err, "Outcomes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TellRequest) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Outcomes)
 	return
 }
 

@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple ResultSum FollowRequest FollowFields TailRequest TailReply StreamRequest LastEntry
+//msgp:tuple FollowRequest FollowFields TailRequest TailReply StreamRequest LastEntry
 //msgp:ignore FollowReply
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
@@ -64,26 +64,7 @@ type FollowRequest struct {
 	Unsettled []entry.Position
 	// WantKnown asks for the reply's Known, for which the relay has to decode entries.
 	WantKnown bool
-
-	// The rest is for a host that has results from another replica.
-
-	// Through, if not 0, is where the reply ends at the latest. The caller gives the same Need.
-	Through entry.Position
-	// Told are that replica's results, in log order, which may begin before After. The reply leaves out the entry and
-	// the settlement of each one that it has Matched.
-	Told []ResultSum
-	// Vouched is the other replica's proof. The relay's log must have that batch too.
-	Vouched Proof
 }
-
-// A ResultSum stands for a result that a host has not computed itself. A relay works out the same from the entry and its settlement.
-type ResultSum struct {
-	Position entry.Position
-	Sum      uint64 // see SumOf
-}
-
-// End returns the last position that the reply may cover.
-func (r *FollowRequest) End() entry.Position { return max(cmp.Or(r.Through, entry.Forever), r.After) }
 
 // A FollowReply holds all the group's entries after the request's After, up to Watermark.
 type FollowReply FollowFields
@@ -101,8 +82,6 @@ type FollowFields struct {
 	Placements []entry.Placement // those that the caller lacks, up to Last at least
 	// Known has parts of other groups' outcomes that the group needs for the Entries which it leads.
 	Known []*entry.Outcome
-	// Matched says, for each of the request's Told, whether the log has the same sum. It is empty if the relay has compared none.
-	Matched []bool
 	// Sealed is how far history has the log. The host must keep what comes after.
 	Sealed entry.Position
 	// Reached names the relay's newest batch, which covers all of the reply.

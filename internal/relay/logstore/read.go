@@ -96,9 +96,6 @@ func (v *View) Cut(request *protocol.FollowRequest, part *entry.Part) (watermark
 	}
 	size, end, enough := 0, entry.Forever, v.batchBytes+stretchBytes
 	for p := range v.positions(request.Group, request.After) {
-		if p > request.End() {
-			break
-		}
 		if size >= limits.PageBytes || p >= end || v.batchBytes >= enough {
 			return p - 1, v.failure
 		}
@@ -113,7 +110,7 @@ func (v *View) Cut(request *protocol.FollowRequest, part *entry.Part) (watermark
 		}
 		size += b.Entries[i].Size()
 	}
-	return max(request.After, min(v.Head.Position, request.End())), v.failure
+	return max(request.After, v.Head.Position), v.failure
 }
 
 // packedOrSpared is Entry, as an element of a batch.
