@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -45,6 +46,29 @@ const listGrowth, leastTupleBytes = 4, 23
 
 var anyHead = &types.Header{Number: new(big.Int), Difficulty: new(big.Int), GasLimit: entry.BlockGasLimit}
 
+// A validator is what go-ethereum needs to check one chain's transactions. It never changes.
+type validator struct {
+	signer  types.Signer
+	options txpool.ValidationOptions
+}
+
+var lastValidator atomic.Pointer[validator]
+
+func validatorOf(chainID uint64) *validator {
+	v := lastValidator.Load()
+	if v == nil || v.options.Config.ChainID.Uint64() != chainID {
+		config := ChainConfig(chainID)
+		v = &validator{types.NewPragueSigner(config.ChainID), txpool.ValidationOptions{
+			Config:  config,
+			Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
+			MaxSize: MaxTxBytes,
+			MinTip:  common.Big0,
+		}}
+		lastValidator.Store(v)
+	}
+	return v
+}
+
 // Check does all the validation that needs no state, and recovers the sender. See also WithAuthorities.
 // Its errors have go-ethereum's wording, which clients match on. The Tx keeps raw.
 func Check(raw []byte, chainID uint64) (*Tx, error) {
@@ -67,21 +91,14 @@ func CheckHashed(raw []byte, hash common.Hash, chainID uint64) (*Tx, error) {
 	if err := signed.UnmarshalBinary(raw); err != nil {
 		return nil, err
 	}
-	config := ChainConfig(chainID)
-	signer := types.NewPragueSigner(config.ChainID)
-	err := txpool.ValidateTransaction(signed, anyHead, signer, &txpool.ValidationOptions{
-		Config:  config,
-		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
-		MaxSize: MaxTxBytes,
-		MinTip:  common.Big0,
-	})
-	if err != nil {
+	v := validatorOf(chainID)
+	if err := txpool.ValidateTransaction(signed, anyHead, v.signer, &v.options); err != nil {
 		return nil, err
 	}
 	if signed.GasFeeCap().BitLen() > 128 { // Foundry could not read its block. On Ethereum no balance would cover it
 		return nil, errors.New("max fee per gas higher than 2^128-1")
 	}
-	sender, err := types.Sender(signer, signed) // cached by now
+	sender, err := types.Sender(v.signer, signed) // cached by now
 	if err != nil {
 		return nil, err
 	}

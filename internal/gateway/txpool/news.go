@@ -23,8 +23,8 @@ type newsItem struct {
 
 // NewsOf decodes a page. Any goroutine may call it.
 func NewsOf(updates []byte) News {
-	const usualBytes = 32 // of the page, for each item
-	news := make(News, 0, len(updates)/usualBytes)
+	const leastBytes = 22 // of the page, for each item, on all but rare loads
+	news := make(News, 0, len(updates)/leastBytes)
 	for u := range entry.Updates(updates) {
 		if u.News == entry.Ordered || u.News == entry.Written {
 			news = append(news, newsItem{u.Tag, protocol.NonceOf(u.Value), u.News == entry.Ordered})
