@@ -78,6 +78,20 @@ func TestOneFrozenForerunnerOfThreeCostsNothing(t *testing.T) {
 	}
 }
 
+// The writer's node is alive, and only behind. A finisher that had never counted on forerunners would wait for it.
+func TestAWriterIsSoonBorrowedOnceForerunnersHaveStopped(t *testing.T) {
+	n := start(t, 1, 2)
+	n.addForerunners(2)
+	n.runTakes = 400 * time.Millisecond
+	n.nodes[0].call(0, nil)
+	n.pass(roundTrips)
+	n.runTakes, n.forerunners[0].isFrozen, n.forerunners[1].isFrozen = 0, true, true
+	reader := n.nodes[1]
+	a := reader.call(1, nil)
+	n.pass(200 * time.Millisecond)
+	reader.logs(a, 2)
+}
+
 // The writer's finisher never settles it.
 func TestInputsFromTwoForerunnersNeedNoSettlement(t *testing.T) {
 	n := start(t, 1, 2)

@@ -82,12 +82,16 @@ func (f *Finisher) borrowSource(q *question, why *uint64) {
 	f.borrowFor(q.result, q.source.Position)
 }
 
+// isForsaken reports whether an attempt has counted on forerunners that are now away. So have its writers, as a rule, and
+// their chain may cross between nodes at each link. To wait for the settlements would take a trip through the log for each.
+func (f *Finisher) isForsaken(a *Attempt) bool { return a.wasForetelling && !f.panel.HasForerunners() }
+
 func (f *Finisher) isOverdue(q *question, output protocol.Output) bool {
 	patience := 2 * f.log.Overdue()
 	isAlive := output.Attended && time.Duration(output.SilentMs)*time.Millisecond < busyHeartbeatEvery+f.log.Overdue()
 	if output.Delayed {
 		patience += hostsTake
-	} else if isAlive {
+	} else if isAlive && !f.isForsaken(q.attempt) {
 		patience += slowFinisher
 	}
 	return f.clock.Now()-q.attempt.placedAt >= patience

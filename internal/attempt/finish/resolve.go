@@ -40,6 +40,7 @@ type ordered struct {
 	// Only the loop uses the rest.
 	held
 	hasFetchedCode bool
+	wasForetelling bool // it has waited for forerunners to tell its inputs
 }
 
 // place takes an attempt's position, and the writer of each of its inputs. It leaves the claims in other cores' caches, unless a writer is another node's.
@@ -80,6 +81,7 @@ func (f *Finisher) place(a *Attempt, admission *protocol.Admission) {
 	case lacksInputs && forerunners >= 2:
 		a.stamp()
 		f.foretelling.Push(a)
+		a.wasForetelling = true
 	case lacksInputs:
 		a.stamp()
 		f.askForInputs(a)
