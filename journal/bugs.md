@@ -546,6 +546,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
 | [564](bug-564-an-aim-that-doubled.md) | A call that reads the block waited for 20 s after a few stalls of the log | fixed |
 | [565](bug-565-what-two-runs-do-not-catch.md) | Two runs do not catch a release that is wrong everywhere, bad memory, or a wrong call or trace | open |
+| [566](bug-566-returning-forerunners-stalled-the-pool.md) | Forerunners that returned stalled the busiest pool | fixed |
+| [567](bug-567-a-stablecoin-passed-for-a-structure.md) | A stablecoin passed for a structure, so all its payments were hot | fixed |
 
 ## Earlier bugs
 

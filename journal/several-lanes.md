@@ -64,3 +64,33 @@ Cells have three alternating runs, in their order. µs are for each transaction 
 - **Three lanes gave no better waits here, and in the quietest run worse ones.** One lane was not the limit, and two more took cores from the rest. We did not find how much of that is nonces or inputs that cross lanes.
 - **Most voids were in one lane,** which had mostly the short path: 558 to 953, beside 96 to 342 in each other. It probably had the pool, whose users' balances another lane writes. That is not traced.
 - With one lane the CPU time is as before. The runs are too noisy to say the same of the waits.
+
+## What is loose
+A lane learns that from samples of steady calls, and only the lane with their family got those. The others followed users' balances in the stablecoin, and waited for each payment's write.
+So a gateway now tells its other lanes what each sample stands for, with its next offer. In one pair of runs on crowded cores, the lanes' repeated runs fell from 21 to 11 for each hundred offers. The noise there is as large.
+
+## Without forerunners
+Lanes still meet on loose keys, and each such link then waits for a settlement. So after half a second the named lane takes all calls, if any contract is loose. The families leave again as soon as forerunners are back.
+With forerunners killed for 6 s at 16,000 tx/s, 4.2%, 6.9% and 8.7% were void before, and 1.0%, 1.2% and 8.4% after. The highest figure of each was [bug 566](bug-566-returning-forerunners-stalled-the-pool.md).
+
+## The cost that does not divide
+Profiles of three lanes on 400 groups, at 45,000 to 60,000 tx/s. Each took about 50 µs for each transaction of the whole load, when a third of that came to them.
+
+| Part | Share | Divides? |
+|---|---|---|
+| Predictions; final runs | 20%; 14% | Yes |
+| System calls, and waking cores | 20% | Hardly: a request had 1.2 offers, and a report 1.6 |
+| The loop's and the finisher's bookkeeping | 14% | Yes |
+| Decoding offers | 10% | Yes |
+| The cache hears the updates; the loop sifts them | 9%; 5% | No |
+| Censuses | under 1% | |
+
+Over half of the hearing was the wait for memory. Finding 32 buckets first, and then loading them in a tight loop, took `BenchmarkHear` from 1.61 to 1.68 µs down to 1.26 to 1.31, on shared cores.
+
+In [the runs at 24,000 tx/s](steady-calls.md#a-fallback-that-fed-itself), three lanes together took 171, 142 and 141 µs before, and 135, 136 and 109 after. The busiest took 72, 60 and 51, and then 55, 55 and 89: in that last run the load was not evenly divided.
+**So the goal of 30 µs is still missed, and at that rate so is the one of 0.5% void.** No single part is large enough. The batches grow with the rate, so 100,000 tx/s may come nearer.
+
+## Not done
+- Families are selectors, so one busy function can't be split.
+- Load is counted from keys, and not timed.
+- A lane that is cut off is tried again every 8 s, at about a second's wait. One gateway that passes a lane alone still runs its own beside it.

@@ -59,13 +59,61 @@ A reservation would do that too, but it stops those writers in every other lane,
 | The same again, with the new brake, and a p50 of 71 ms in place of 42 | 29.2% | 0.19% | none of 6,799 |
 | The same at 2,500 tx/s, which filled the cores | 54% | 0.48% | none of 5,741 |
 
-**The goal of under a quarter is missed.** These shares include 0.8 to 2.3% that stayed in their gateways' own lanes. The protocols whose keys really move are 21% of the load, and 1.2% reverted.
+**These missed the goal of under a quarter,** which [was met later](#a-fallback-that-fed-itself). These shares include 0.8 to 2.3% that stayed in their gateways' own lanes. The protocols whose keys really move are 21% of the load, and 1.2% reverted.
 In the last row, half of the offers were of steady calls: probably the forerunners were late, and senders had several nonces waiting. We did not separate those.
 
 `TestWrongPredictionsAreHarmless` failed once, while a simulation and other tests shared its four cores. The judge found the machine too busy for 347 s. Sends went unanswered for minutes, and two subscriptions lacked their last heads (S4, L5, L6, E5 and so O1). No receipt was wrong.
 It passed in 45 s once it had those cores more to itself. We did not trace the failure, nor starve the earlier build in the same way.
 
+## A fallback that fed itself
+On 400 groups the lanes' share rose from 26% at 45,000 tx/s to 36% at 60,000, and to 43% beyond the ceiling. We suspected late forerunners. So we counted each offer by its reason, in 140,000 transactions on overloaded cores:
+
+| Reason | Share of the load | Remedy |
+|---|---|---|
+| The protocols, and calls that fail | 19.5% | None |
+| A steady call overlapped its sender's earlier nonce | 10.5% | It waits at its gateway for up to four nonces, unless its sender outruns the log. The slower the network was, the more calls overlapped, and each one in the lane drew the next after it |
+| A steady shape had no permit | 7.4% | A lane that does not know a shape takes a sample's word. Each move of a family had ended its permits |
+| Forerunners were late | none | Patience grows with the round trip. But a pause of 45 ms sent calls to the lane on the scripted network, so a late one is now asked for 250 ms more |
+
+At first we also let cases *wait* for a late forerunner during that time. A finisher's test showed that this delays every receipt, so they still ask for a rerun at once.
+To submit a sender's steady calls without waiting for each position would help only if one gateway had them all. It was not built.
+
+Three alternating runs on 32 quiet cores, with 2 groups of one host, 4 gateways, 3 lanes, 3 forerunners and `--rtt 2ms`. `peak` at 24,000 tx/s for 7 s, which takes 25 cores, from its first second on. Every receipt was right.
+These changes were measured together, and with [telling all lanes what is loose](several-lanes.md#what-is-loose).
+
+| | Before | After |
+|---|---|---|
+| Through lanes | 37.3%, 29.6%, 28.0% | **23.3%, 23.8%, 23.8%** |
+| Void | 0.72%, 0.57%, 0.60% | 0.72%, 0.57%, 0.55% |
+| p50, ms | 87, 39, 41 | 41, 40, 35 |
+| p99, ms | 1,037, 354, 123 | 131, 616, 274 |
+
+On 6 new networks at 4,000 tx/s, 21 to 23% went through the lane. So [the slot that stayed hot](hot-keys.md) did not recur.
+
+## When forerunners die
+The calls in flight then form a chain between gateways. Their writers' nodes are alive, so each finisher waited 500 ms for settlements that came one link at a time. One that had counted on forerunners now borrows its writers without that allowance.
+At 9,000 tx/s on shared cores, p99 in the next second fell from 546, 385 and 427 ms to 270, 326 and 193. Their return was [bug 566](bug-566-returning-forerunners-stalled-the-pool.md).
+
+## What was idle
+| Mechanism | Use | |
+|---|---|---|
+| [Recordings and replays](slices.md) | Under 0.4% of the lanes' entries on 400 groups. Gateways never had them, and without forerunners one worker's predictions bound a pool anyway | Deleted. Commit 9f555c80 has them last |
+| The wait for a write, and `Dependent` | Calls that are neither hot nor steady, and all payments while forerunners are away | Kept |
+
+## The gateway's cost
+On 400 groups a gateway took 560 to 590 µs for each transaction, and 26 KB. The profile is flat beyond its first row.
+
+| Part | Share | |
+|---|---|---|
+| The signature | 19% | Its check makes 38 allocations, down from 44 |
+| Sockets, and waking cores | 18% | 1.8 calls for each transaction, in batches that grow with the rate |
+| The pool's loop | 18% | |
+| Predictions | 15% | 1.4 for each transaction. To skip the run after a wrong guess would save 4% (reasoned), but a claim could then show a guess, and so a mix |
+| The updates | 10% | [A fifth less](several-lanes.md#the-cost-that-does-not-divide) in the cache |
+| The final run | 4% | To reuse the prediction would let a wrong one put its node in quarantine |
+
 ## Not done
-- Nothing ran above 2,500 tx/s, on separate machines, or with an overloaded pool on real processes. The window's constants rest on the scripted network.
-- `busy-sender` and other chains of steady calls are now predicted, where they took the short path. That was not timed. A gateway could submit such a chain itself.
+- Two voids in five are swaps that are predicted to fail at their limits, and then succeed. No run shows the keys that they would need.
+- An overloaded contract's steady calls are first come, first served only at each gateway.
 - The rest of bug 371 stays: a client whose calls follow a busy contract's values can keep that contract's writers in the lane.
+- No test forces the collision of 16 bits that `Panel.WasMisled` avoids.
