@@ -1,6 +1,7 @@
 package draft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	mostBehind = 256
 	// A search tries so many values for one key, and for all keys together.
 	triesPerCounter, mostTries = 3, 12
+	// The counter's account is sought among so many of a run's last keys.
+	recentKeys = 8
 )
 
 // An assumption is a value that a job's runs take a key to have, for as long as the key is known to have a lower one.
@@ -56,21 +59,46 @@ func (all *Assumptions) AssumeCount(tx *evm.Tx, d *Draft) bool {
 	if !isAll || access.Key.Kind != entry.Storage || !last.Known.Seen {
 		return false
 	}
-	tries := 0
+	var tried []uint64
 	for _, a := range *all {
 		if a.tag == last.Tag {
-			tries++
+			tried = append(tried, a.count)
 		}
 	}
-	behind := uint64(mostBehind + 1)
-	for data := tx.Data[min(4, len(tx.Data)):]; len(data) >= common.HashLength; data = data[common.HashLength:] {
-		if expected, _ := countIn((*common.Hash)(data)); expected > count { // the word's other bytes may name the counter
-			behind = min(behind, expected-count)
-		}
+	if last.IsAssumed {
+		count, _ = countIn(&last.Known.Value)
 	}
-	if behind > mostBehind || tries >= triesPerCounter {
+	words := tx.Data[min(4, len(tx.Data)):]
+	candidates := countsIn(words[placeOfLastNamed(words, d.Run.Result.Accesses):], count)
+	if len(tried) > 0 || len(candidates) == 0 {
+		candidates = slices.DeleteFunc(countsIn(words, count), func(c uint64) bool { return slices.Contains(tried, c) })
+		slices.Sort(candidates)
+	}
+	if len(candidates) == 0 || len(tried) >= triesPerCounter {
 		return false
 	}
-	*all = append(*all, assumption{last.Tag, count + behind})
+	*all = append(*all, assumption{last.Tag, candidates[0]})
 	return true
+}
+
+// countsIn returns, in their order, the numbers in some words that a counter might be about to reach.
+func countsIn(words []byte, count uint64) (found []uint64) {
+	for ; len(words) >= common.HashLength; words = words[common.HashLength:] {
+		if expected, _ := countIn((*common.Hash)(words)); expected > count && expected-count <= mostBehind { // the word's other bytes may name the counter
+			found = append(found, expected)
+		}
+	}
+	return found
+}
+
+// placeOfLastNamed returns where some words name the contract that a run has used last of those that they name, or else their end.
+// A batch has a count for each of its accounts, and that as a rule follows the account.
+func placeOfLastNamed(words []byte, accesses []evm.Access) int {
+	for i := len(accesses) - 1; i >= max(len(accesses)-recentKeys, 0); i-- {
+		name := common.BytesToHash(accesses[i].Key.Address[:])
+		if at := bytes.Index(words, name[:]); at >= 0 && at%common.HashLength == 0 {
+			return at
+		}
+	}
+	return len(words)
 }
