@@ -317,6 +317,7 @@ func (p *Pool) advance(j *job) {
 	case j.outbid != nil && j.exposure != saved:
 		p.refuse(j, j.outbid)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
+		j.noteFlow()
 		p.awaitNonce(j)
 	case p.yieldsToRival(j):
 		p.rest(j, forRival)

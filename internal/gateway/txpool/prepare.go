@@ -129,7 +129,7 @@ func (p *Pool) inspect(j *job) findings {
 	isForLane := !j.nature.heavy && (d.IsHot || j.nature.hot || j.sender.isChained(j))
 	valuesMatter := p.fetcher.Suspects() || !d.NeedsFetch && (!isForLane || d.Run.Result.Err != nil)
 	d.NeedsFetch = false
-	hot := make([]uint64, 0, 8)
+	var hot hotContracts
 	for i := range d.Reads {
 		r, access := &d.Reads[i], &d.Run.Result.Accesses[i]
 		known := &r.Known
@@ -148,8 +148,8 @@ func (p *Pool) inspect(j *job) findings {
 		} else if isHot {
 			f.hasHotState = true
 		}
-		if contract := flowOf(&access.Key.Address); isHot && len(hot) < cap(hot) && !slices.Contains(hot, contract) {
-			hot, f.hot = append(hot, contract), (f.hot+entry.Mix(0, contract))|1
+		if isHot {
+			f.hot = hot.add(&access.Key.Address)
 		}
 		if after := p.mustReach(&access.Key, known); !known.Witnessed || known.Witness.AsOf < after {
 			f.fetches = append(f.fetches, p.fetcher.Want(&access.Key, after))
@@ -180,6 +180,36 @@ func (p *Pool) inspect(j *job) findings {
 	}
 	p.fetches = f.fetches
 	return f
+}
+
+// hotContracts are the first few whose hot keys a run uses. They name its flow.
+type hotContracts struct {
+	all   [8]uint64
+	count int
+	flow  uint64 // 0 while there is none
+}
+
+func (h *hotContracts) add(address *common.Address) (flow uint64) {
+	if contract := flowOf(address); h.count < len(h.all) && !slices.Contains(h.all[:h.count], contract) {
+		h.all[h.count], h.count, h.flow = contract, h.count+1, (h.flow+entry.Mix(0, contract))|1
+	}
+	return h.flow
+}
+
+// noteFlow is for a job whose run is about to be dropped, since it follows one that waits. If it is a link of a chain, its next run then waits for credit.
+// Otherwise each credit that the first of a long chain gets would have all the others run again, in vain.
+func (j *job) noteFlow() {
+	d := j.prepared
+	if d == nil || j.nature.flow != 0 || j.nature.heavy || !j.sender.outrunsLog() {
+		return
+	}
+	var hot hotContracts
+	for i := range d.Reads {
+		if access := &d.Run.Result.Accesses[i]; d.Reads[i].Known.IsHotFor(predict.Writes(access)) {
+			hot.add(&access.Key.Address)
+		}
+	}
+	j.nature.flow = cmp.Or(hot.flow, flowOf(j.tx.To))
 }
 
 // inspectParticipants has a run wait for the groups that will repeat it, though it may need no witness of theirs that can expire.
