@@ -105,3 +105,22 @@ func TestABurstWithSomeHotCallsGoesThroughOneLane(t *testing.T) {
 	}
 	atMost(n, "the longest wait", longestOf(burst), promptly)
 }
+
+// Each sender's nonces are at both gateways, and come far faster than the lane can take them.
+func TestChainsThatWaitForCreditAreNotRunAgainAndAgain(t *testing.T) {
+	const senders, each = 8, 200
+	n := startHot(t, setup{gateways: 2})
+	n.perGas = 2 * time.Nanosecond
+	var bots []account
+	for range senders {
+		bots = append(bots, n.newAccount())
+		n.gateways[0].take(bots[len(bots)-1].call(0, hot, nil)).runs(promptly)
+	}
+	n.pass(promptly)
+	var all []*submission
+	for i := range senders * each {
+		all = append(all, n.gateways[i/senders%2].take(bots[i%senders].call(uint64(1+i/senders), hot, nil)))
+	}
+	longestOf(all)
+	atMost(n, "the gateways' runs", int(n.counts().Runs), 5*len(all)/2)
+}
