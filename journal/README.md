@@ -78,7 +78,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Shocks, timed](shocks.md): which targets are met, and a paced release that was left out.
 - [Several lanes](several-lanes.md): one division for nodes and loops, which the named lane plans and the sequencers name.
 - [The keys behind a counter](keys-behind-a-counter.md), which a bundle's gateway now finds for the lane.
-- [The awkward traffic](awkward-traffic.md): drops that begin cold, makers, full bundles and bursts, and five ways in which the lane stalled on them.
+- [The awkward traffic](awkward-traffic.md): drops that begin cold, makers, full bundles and bursts, and the ways in which the lane stalled on them.
 - [Resends at other gateways](resends-at-other-gateways.md), which halved an overloaded network's rate.
 - [Deadlines, replacement, and refusals that say whether they are final](deadlines-and-replacement.md)
 - [A reason for every wait](a-reason-for-every-wait.md): `weft_status` and `weft_hotKeys`.

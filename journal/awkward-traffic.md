@@ -9,7 +9,7 @@ Real networks on shared cores showed only noise. So we gave the pool's scripted 
 7 ms for the log, 4 ms for a witness, hosts 10 ms behind, and 0.2 ns for each unit of gas. It has no limit of cores but the lane's, so it shows waits, and not ceilings.
 It gave `nft-drops` at 10,000 tx/s a p99 of 1.2 to 2.2 s, where real processes gave 2.4 s. [The harness](patches/scripted-workloads.patch) is a patch.
 
-## Five causes
+## The causes
 Each row adds one change to those above it. These are single runs of the scripted network, which repeats itself.
 
 | Cause | Change | Before | After |
@@ -19,9 +19,12 @@ Each row adds one change to those above it. These are single runs of the scripte
 | **The lane's cache had forgotten a write.** Its table drops the oldest of four in a bucket. An offer's witness may be 1.6 s old, so the lane took a buyer's old count of items. That mint was void, and so were the 200 in flight behind it | An offer brings the newer values that its gateway has of keys that are not hot | `cold-drops`: 1,002 voids in 40,000; p99 51 ms | 9 voids; 38 ms |
 | **Every mint was run and fetched twice or more.** The gateway guessed that the next item's slot is empty, and the witness, 4 ms later, said that it is taken | A key that has been written since the run's hot values shows no wrong guess, and trains none | `cold-drops`: 2.6 runs at gateways, p50 20 ms. `order-books`: 2.5 runs | 1.3 runs, 17 ms; 1.7 runs |
 | **A burst changed lanes at every few nonces.** At one gateway, an exchange's plain withdrawals stayed in its own lane while the hot ones went to the named one. Each change cost a trip to the log | Once any call of a sender is hot, none stays | `peak` at one gateway: bursts' p99 294 ms | 29 ms |
+| **A batch's counts were tried in the wrong order.** [The nearest higher number](keys-behind-a-counter.md) in a full bundle is often another account's count, or an offset | The first try is the number that follows the account which the run has just used | `full-bundles`, 4,000 in flight: 4,576 guesses and 2.9 runs in the lane; 1.19 s for 7,051 | 2,549 and 2.3; 1.08 s |
+| **A waiting chain was run again and again.** A job behind one that waits for credit dropped its run before it had learned its own flow. So each credit for the first woke all the others, and they all ran | Such a job keeps the flow of its run, and waits for credit before the next | `entry-point`, 4,000 in flight: 11.1 runs at gateways. Eight chains of 200 mints: 27 | 4.9; 1.9 |
 
 ## Wrong guesses
 - We expected bundles to be worst, and had designed a repair that shifts a deposit by a difference in place of running the chain again. The lane's own benchmark does show five runs for each bundle, but its stand-in gateways assume no counts. On real processes the limit was [the forerunners' rehearsals](forerunners.md).
 - We expected a burst to wait for credit or for its sender's reach. One of 256 nonces was prepared within 4 to 30 ms even at one gateway. Its time went in the waits above.
 - We took the recurring voids for gifts that had passed the lane by. They had no writer from outside at all, and began just when the lane first dropped its old cells.
+- We blamed the repeated runs on the bound of a client's active bytes, and counted the bytes of jobs that wait for a core in advance. That gave 9.4 runs for 11.1, and was deleted.
 - To have the lane fetch a witness again when a fingerprint differs would need no bytes. But a run that has guessed wrong sends no fingerprints, and that was most mints.
