@@ -3,3 +3,32 @@
 ## The question
 One full machine pays for three forerunners, and so shows no gain from them. With 400 groups, three forerunners, three lanes, and the stablecoin's hosts on machines of their own: what rate does `peak` reach, which stage ends it, and what happens when the forerunners are gone?
 One machine can't hold 1,200 hosts at that rate, or offer it.
+
+## The machines
+`peak` on 400 groups of three, with 60,000 contracts and a million senders, fsync, TLS and history. 38 virtual machines with 304 cores, taken as they came, about 2 ms apart, and one more for the load:
+3 sequencers, 3 relays, 10 gateways, 3 lanes, 3 forerunners, a history node, 12 machines with 100 hosts each, and 3 with one host of the stablecoin's group each. We put those three there by hand, in the cluster file.
+Their traffic goes through tunnels, which use the same cores. Each row is one run of 15 s.
+
+```sh
+scripts/cluster.sh load --workload peak --senders 1000000 --contracts 60000 --seed 2 --after-setup 'sleep 15' --rates 15000,30000,45000,60000,80000 --duration 15s --release
+```
+
+## As the parts first came together: `612f6442`
+All 3.4 million receipts were right.
+
+| Offered | Carried | p50; p99, ms | CPU, µs | Stolen on the median machine; the worst |
+|---|---|---|---|---|
+| 15,000 | all | 28; 104 | 3,364 | 5%; 29% |
+| 30,000 | all | 48; 185 | 2,219 | 4%; 50% |
+| 45,000 | all | 54; 183 | 1,835 | 4%; 49% |
+| 60,000 | 55,235 | 109; 1,484 | 1,746 | 2%; 39% |
+| 80,000 | 53,677 | 2,245; 6,870 | 1,861 | 4%; 26% |
+
+So the ceiling rose from [about 35,000](where-the-time-goes.md) to 55,000, on 304 cores against 232. Every machine but those of hosts was still half idle there.
+
+- **The second run had become a third of a typical wait.** From order to outcome took 13 ms at 45,000, against 2 before. A batch reached a forerunner through two long polls in series.
+- **The lanes made the tail.** Their step had a p99 of 140 ms at 45,000. Their share was 27% there, 36% at 60,000 and 43% at 80,000, as late forerunners sent the pool's swaps to them.
+- **The hosts' brake came on at 60,000.** The stablecoin's runner took 80 µs for each transaction.
+
+**With the forerunners gone, the fallback fed itself.** We killed all three for 19 s of a load of 25,000 tx/s (seed 3, 20,000 contracts, and the stablecoin's hosts on shared machines).
+The rate fell to between 10,000 and 24,000, and did not recover in the 13 s after their return: the pool's swaps waited for up to 21 s, and 314 transactions were refused once. When the load stopped, the backlog drained at 48,000 a second. All receipts were right.
