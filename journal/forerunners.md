@@ -73,7 +73,7 @@ The same stage on a quiet machine, with 400,000 entries of a new log, and eight 
 | With one core decoding | 142,649; 155,827 | 44.1; 36.4 | 6.2 |
 | With fresh memory for each entry | 175,911; 175,607 | 40.8; 40.8 | 9.5 |
 
-Three more runs with all changes gave 167,795 (under the profiler), 178,740 and 194,990. **So one forerunner follows 160,000 tx/s.**
+Three more runs with all changes gave 167,795 (under the profiler), 178,740 and 194,990. **So one forerunner follows 160,000 tx/s,** though one later run fell short: see below.
 **Two of the three wrong guesses were right after all:** the lock had hidden them. Rehearsals and the parallel decoder each give about a sixth. Using entries again gives 3% of the CPU, which is within the machine's drift, and 30% of the allocation. All three stay.
 
 This time we timed the chain. A throw-away patch noted when each run began and ended, and walked back from the last entry through the writer that had ended last.
@@ -113,6 +113,9 @@ Now a rehearsal takes the writes of earlier rehearsals, and only 16 entries are 
 | Both, with 32 | 2,497 | 57% |
 
 The first alone does little, because one rehearsal that fails misleads those of all its accounts' next bundles.
+On eight quiet cores and 2,000 accounts, three alternating runs gave **3,559 to 3,850 bundles a second, against 1,718 to 1,849.**
+`peak` gave 182,853, 184,377 and 146,088 tx/s with the change, and 188,612 and 169,250 without. The worst of those was the last, and took 48 µs of CPU for each entry in place of 38. The machine probably drifted, but we did not trace it.
+Sixteen entries that wait for long, as behind a heavy one, leave no room for any other rehearsal meanwhile.
 
 How soon a forerunner has an entry is in [a page of its own](the-second-runs-wait.md). A forerunner that a leading sequencer carries has not been measured at speed.
 
