@@ -54,6 +54,8 @@ The first two columns come from buckets that double, so 3.0 and 3.9 say only tha
 None of these shows in the step that waits for forerunners. The client's p99 fell from run to run, probably as the network grew warm, and was over 100 ms only in the first, which had no fault.
 Every run also had a second whose p99 was 240 to 470 ms. Its cause lies outside this step, and was not traced.
 
+At 4,000 tx/s on 20 shared cores, the client's p99 was 59 ms with no fault, 43 while one forerunner was restarted every few seconds, and 41 while one of the three relays was frozen for 60 ms in each 300.
+
 ## Not chosen
 
 | Option | Why not |
