@@ -32,3 +32,21 @@ So the ceiling rose from [about 35,000](where-the-time-goes.md) to 55,000, on 30
 
 **With the forerunners gone, the fallback fed itself.** We killed all three for 19 s of a load of 25,000 tx/s (seed 3, 20,000 contracts, and the stablecoin's hosts on shared machines).
 The rate fell to between 10,000 and 24,000, and did not recover in the 13 s after their return: the pool's swaps waited for up to 21 s, and 314 transactions were refused once. When the load stopped, the backlog drained at 48,000 a second. All receipts were right.
+
+## With shared runs, a streamed log and steadier lanes: `8d4c7753`
+Other machines, laid out alike. All 4.7 million receipts were right.
+
+| Offered | Carried | p50; p99, ms | CPU, µs | Stolen on the median machine; the worst |
+|---|---|---|---|---|
+| 15,000 | all | 29; 173 | 3,079 | 5%; 68% |
+| 30,000 | all | 37; 201 | 2,024 | 7%; 65% |
+| 45,000 | all | 42; 197 | 1,698 | 7%; 63% |
+| 60,000 | all | 44; 248 | 1,497 | 5%; 62% |
+| 75,000 | 60,678, and about 70,000 a second while the load lasted | 350; 4,560 | 1,636 | 5%; 58% |
+| 90,000 | 53,515 | 1,663; 12,106 | 1,695 | 8%; 58% |
+
+- At 60,000 each of the stablecoin's replicas took 37 to 44 µs, and a forerunner 47. The lanes had 24% of the load.
+- **The lanes' step made the tail at every rate,** with a p99 of 210 to 280 ms. One lane's machine lost a quarter of its time.
+- **At 75,000 the forerunners fell behind, with five of their eight cores idle.** Their mean lag went from 6 ms to 22. Swaps then went to a lane, and 2.8% of all attempts were void. The brake came on too; three machines that hold the same hundred groups lost 24 to 58% of their time.
+
+**The fallback no longer feeds itself.** With all forerunners killed as before, three seconds had a p99 of 640 to 1,010 ms. Then 25,000 tx/s went on at 74 to 165 ms, their return cost nothing, and nothing was refused.

@@ -54,6 +54,9 @@ func TestNewClientIsServedByAnOverloadedGateway(t *testing.T) {
 					clients.planFlood(time.Second)
 					clients.planSteady(time.Second, 2500*ms, 3*ms, clients.mix.toil(10*ms, false))
 					clients.planPassersBy(1500 * ms)
+					for _, knot := range clients.mix.knots { // those may all happen to call the group that is down
+						clients.at(2*time.Second, func() { clients.passBy(knot) })
+					}
 					g.every(inspectEvery, func() { longestQueue = max(longestQueue, g.status().InState["core"]) })
 					w.planFaults()
 				}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/evm"
@@ -179,14 +180,14 @@ func (c *clients) planFlood(rush time.Duration) {
 
 func (c *clients) planPassersBy(from time.Duration) {
 	for range 12 {
-		c.at(c.w.between(from, busyTime-outageDelay), c.passBy)
+		c.at(c.w.between(from, busyTime-outageDelay), func() { c.passBy(c.mix.knot()) })
 	}
 }
 
 // passBy sends one light call from a new client, to a contract that others may be using. Neither
 // their load nor the outage of a group that it does not touch may hold it up for long (P5).
-func (c *clients) passBy() {
-	w, to, stopped, sent := c.w, c.mix.knot(), c.w.stopped, c.w.now
+func (c *clients) passBy(to common.Address) {
+	w, stopped, sent := c.w, c.w.stopped, c.w.now
 	s := c.newSender(fmt.Sprint("passer-by-", c.mix.accounts))
 	s.patience = outageDelay
 	tx := c.mix.sign(s.account, 0, func(tx *types.LegacyTx) {
