@@ -46,6 +46,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.
+- [The busy store](the-busy-store.md): spills beside `Apply`, tables that are written once, and cold reads.
 - [History](history.md): a receipt is for ever, in segments in object storage.
 - [History at 100,000 tx/s](history-at-100000.md): no serial stage.
 - [Gaps in history](history-gaps.md): a gap is always an error, and history stops at a receipt that differs.

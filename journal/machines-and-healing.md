@@ -72,6 +72,16 @@ One run, on three cores of a busy machine: nine loopback machines, three groups,
 
 By hand I also took a network that the first release had laid out and run. It went on under the new binary with that release's procedure for replacing a node. Its machines then joined one by one, and it was healed, split, backed up and recovered. The systemd unit has not been run under systemd.
 
+## Machines for a busy group
+The planner counted hosts, so the stablecoin's shared their machines with 99 others, and [ended the rate](where-the-time-goes.md). Now `weft balance --by load` puts each group of 1,000 entries a second or more in the log, with its rate.
+Its hosts count as one more for each 250. By CPU that would be about 600, but a busy host needs idle cores too. Both numbers are reasoned from one run's profiles.
+
+- **The rates are in the log,** since otherwise the healer would take a busy host's machine for an empty one, and fill it first.
+- **The neighbours leave, and the busy host stays,** as it is the expensive one to copy under load. It is shifted only away from another busy one.
+- **Nothing measures by itself.** A repair of a busy host goes to the least loaded machine, whose hosts leave only at the next balance.
+
+Tests of the planner and the healer cover this. The scenario `upkeep` balances by load, but below that rate, so no real network has yet been balanced for a busy group.
+
 ## What it costs, and what it does not do
 
 - `weft up` is now one systemd unit, so nodes log to files, and die if it is killed.

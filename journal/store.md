@@ -56,3 +56,4 @@ the first, and lets compactions wait for twice as many tables. My first buffer a
 
 **Limits.** The filter gives up beyond about four million keys. After a restart it reads 65,536 keys at each sync, and is of no use until it has them all. A key
 that is present but cold costs what it did, about 12 µs. `Apply` waits while a spill is built. Of five planted errors the tests caught three; `buffer_test.go` is for the other two.
+[Later](the-busy-store.md), spills moved beside `Apply`, and the filter grew.

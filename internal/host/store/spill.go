@@ -29,7 +29,7 @@ const (
 // There is one at a time. Readers find its contents in memory until it has ended, and nothing changes them.
 //
 // A small spill is a batch. A large one is written as tables, and ends its epoch. Its tables of packs and of
-// history then overlap no others, so no compaction touches them: they are written once, and deleted when they expire.
+// history then overlap no others, so no compaction touches them: they are written once, and deleted when they expire. See journal/the-busy-store.md.
 type spill struct {
 	head    head
 	writes  *writeSet
