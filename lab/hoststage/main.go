@@ -89,14 +89,14 @@ func (st *stage) start(ctx context.Context, fail func(error), dir string, reserv
 	self, relays := file.WithRole(cluster.Sequencer)[0], make(chan *relay.Relay)
 	config := node.Config{Self: self, Cluster: file, Certs: certs.Beside(path), FS: vfs.Default, Dir: filepath.Join(dir, self.Name), Log: slog.New(slog.DiscardHandler)}
 	running.Go(func() {
-		fail(node.Serve(ctx, config, func(ctx context.Context, env *node.Env) error {
+		fail(node.Serve(ctx, config, remote.WithReruns(func(ctx context.Context, env *node.Env) error {
 			r, err := relay.Embed(ctx, env)
 			if err != nil {
 				return err
 			}
 			relays <- r
 			return r.Wait()
-		}))
+		})))
 	})
 	select {
 	case st.relay = <-relays:

@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +41,6 @@ const (
 	maxBacklogBytes = 64 << 20
 	maxCreations    = 4096 // of at most 24 KB each
 	maxUnsettled    = 1024
-	pagesAtOnce     = 8
 	// A reply's entries go to the graph in chunks, which double between these sizes. So the first runs
 	// soon, and yet a large reply seldom waits for the lock, which takes as long as adding a hundred entries.
 	firstChunk, largestChunk = 16, 256
@@ -162,59 +159,6 @@ func (e *Engine) rest(length time.Duration) {
 	}
 }
 
-// An entryRequest is one that is open at the relays.
-type entryRequest struct {
-	sent   time.Time
-	cancel context.CancelFunc
-	done   chan struct{}
-	reply  *protocol.FollowReply
-	err    error
-}
-
-func (e *Engine) requestEntries(request *protocol.FollowRequest, patience time.Duration) *entryRequest {
-	ctx, cancel := context.WithCancel(e.ctx)
-	r := &entryRequest{sent: time.Now(), cancel: cancel, done: make(chan struct{})}
-	peers.Go(ctx, e.relays(), protocol.Follow, request, patience, func(reply *protocol.FollowReply, err error) {
-		r.reply, r.err = reply, err
-		close(r.done)
-	})
-	return r
-}
-
-// takeEntries waits for a relay's next reply, and returns how many entries were new.
-// While pages are full, it takes up to pagesAtOnce, and each is fetched and decoded while the graph takes the page before.
-func (e *Engine) takeEntries(current, busy bool) (got int, _ error) {
-	request, patience := e.followRequest(), idlePatience
-	if busy {
-		patience = BusyPatience
-	}
-	if !current {
-		request.Need, patience = request.After, 4*BusyPatience // answered at once
-	}
-	for next, pages := e.requestEntries(request, patience), 1; next != nil; pages++ {
-		r := next
-		defer r.cancel()
-		select {
-		case <-r.done:
-		case <-e.follower.overtaken:
-			return got, nil
-		case <-e.ctx.Done():
-			return got, e.ctx.Err()
-		}
-		if r.err != nil {
-			return got, r.err
-		}
-		hasMore := len(r.reply.Entries) > 0 && r.reply.Watermark < r.reply.Last
-		if next = nil; hasMore && current && pages < pagesAtOnce && e.hasRoom() {
-			request = e.followRequest()
-			request.After = max(request.After, r.reply.Watermark)
-			next = e.requestEntries(request, patience)
-		}
-		got += e.receive(r.sent, r.reply)
-	}
-	return got, nil
-}
-
 // standingBy reports whether nobody is waiting for this host's entries. It then takes them in batches, with their
 // settlements: the same work for a fraction of the messages and wake-ups, on warm caches.
 //
@@ -292,8 +236,9 @@ func (e *Engine) followRequest() *protocol.FollowRequest {
 	return request
 }
 
-// receive adds a reply's entries, and returns how many were new.
-func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
+// receive adds a page's entries, and returns how many were new.
+func (e *Engine) receive(p *page) int {
+	reply := p.reply
 	e.follower.receiving.Lock()
 	defer e.follower.receiving.Unlock()
 	began := time.Now()
@@ -307,7 +252,6 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
 	}
 	e.env.Network.LearnPlacements(reply.Placements)
 	e.env.Network.NoteLeader(reply.Leader)
-	slices.SortFunc(reply.Settled, func(a, b entry.Settlement) int { return cmp.Compare(a.Position, b.Position) })
 	settled := reply.Settled
 	settleUpTo := func(p entry.Position) {
 		for ; len(settled) > 0 && settled[0].Position <= p; settled = settled[1:] {
@@ -316,7 +260,7 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
 			}
 		}
 	}
-	fresh := reply.Entries
+	fresh := p.tasks
 	for watermark := e.watermark(); len(fresh) > 0 && fresh[0].Position <= watermark; {
 		fresh = fresh[1:]
 	}
@@ -327,19 +271,14 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
 			}
 		})
 	}
-	var tasks [largestChunk]*schedule.Task
 	for left, size := fresh, firstChunk; len(left) > 0; size = min(2*size, largestChunk) {
-		entries, first := left[:min(size, len(left))], len(reply.Entries)-len(left)
-		left = left[len(entries):]
-		for i, en := range entries {
-			tasks[i] = schedule.NewTask(en, e.env.Self.Group, message(en))
-			tasks[i].RecordSum = reply.Records[first+i]
-		}
+		tasks := left[:min(size, len(left))]
+		left = left[len(tasks):]
 		e.change(func() {
 			e.listReplicas()
-			for i, en := range entries {
-				t := e.graph.Defer(tasks[i], e.deal(tasks[i]))
-				settleUpTo(en.Position)
+			for _, t := range tasks {
+				e.graph.Defer(t, e.deal(t))
+				settleUpTo(t.Position)
 				e.watchers.Start(e.graph, t)
 			}
 		})
@@ -357,7 +296,7 @@ func (e *Engine) receive(sent time.Time, reply *protocol.FollowReply) int {
 	e.unlockAndStart()
 	watermark := e.watermark()
 	e.metrics.watermark.Set(float64(watermark))
-	e.follower.noteEnd(logEnd{reply.Last, sent.Sub(started)}, watermark)
+	e.follower.noteEnd(logEnd{reply.Last, p.sent.Sub(started)}, watermark)
 	return len(fresh)
 }
 
@@ -414,7 +353,7 @@ func (e *Engine) fetchWatermarks() error {
 		if rpc.CodeOf(err) == rpc.Pruned {
 			return err
 		}
-		if err == nil && e.receive(sent, reply) > 0 && time.Since(sent) > peers.Patience/2 {
+		if err == nil && e.receive(e.newPage(sent, reply)) > 0 && time.Since(sent) > peers.Patience/2 {
 			wait.Signal(e.follower.overtaken)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 var (
 	// Follow returns a group's next entries, if the relay's log has the batch of the caller's Proof.
 	Follow = rpc.Define[FollowRequest, FollowReply](30, "Follow", host, operator)
+	// FollowPacked is Follow for a caller that decodes the Part itself: see FollowReply.Unpack.
+	FollowPacked = rpc.WithReply[FollowFields](Follow)
 	// Tail returns the next batches, waiting up to a second for the first.
 	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, forerunner, history, operator).Batched()
 	// Stream is Tail for a caller that keeps several requests open. See package logstream.
@@ -122,11 +124,17 @@ func (r *FollowReply) MarshalMsg(b []byte) ([]byte, error) {
 	return fields.MarshalMsg(b)
 }
 
+// Unpack replaces the Part by what it holds.
+func (r *FollowReply) Unpack() (err error) {
+	r.Entries, r.Records, r.Settled, err = r.Part.Unpack()
+	r.Part = nil
+	return err
+}
+
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *FollowReply) UnmarshalMsg(b []byte) (rest []byte, err error) {
 	if rest, err = (*FollowFields)(r).UnmarshalMsg(b); err == nil {
-		r.Entries, r.Records, r.Settled, err = r.Part.Unpack()
-		r.Part = nil
+		err = r.Unpack()
 	}
 	return rest, err
 }

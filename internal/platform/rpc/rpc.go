@@ -128,6 +128,11 @@ func Define[Request, Reply any, Q Message[Request], R Message[Reply]](id byte, n
 	return &Method[Request, Reply]{id: id, name: name, callers: callers}
 }
 
+// WithReply returns the same method for callers that decode its replies into another type.
+func WithReply[Other, Request, Reply any](m *Method[Request, Reply]) *Method[Request, Other] {
+	return &Method[Request, Other]{id: m.id, name: m.name}
+}
+
 // Batched declares that the method's callers gather their work into few calls, so the connections that carry it write at once.
 func (m *Method[Request, Reply]) Batched() *Method[Request, Reply] {
 	batched[m.id] = true
