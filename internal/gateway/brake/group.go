@@ -29,6 +29,8 @@ const (
 	busyEvery    = 100 * time.Millisecond
 	quietEvery   = 1200 * time.Millisecond
 	closelyFor   = time.Second
+	// A group that has under negligibleGas to run after quietEvery is not asked at all. That much from each sender slows no host.
+	negligibleGas = 500_000
 )
 
 // A replica that has said nothing for silentAfter does not count. One that is swamped may take most of that to answer.
@@ -95,6 +97,10 @@ func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
 	if isDue := isBusy || isPressed && since >= pressedEvery || since >= quietEvery; !isDue || !hasWork {
 		return
 	}
+	if !g.isClose && !isPressed && g.isNegligible() {
+		g.askedAt, g.gas, g.Brakes = now, 0, [Kinds]Brake{}
+		return
+	}
 	if isPressed || isBusy && since < 2*busyEvery {
 		g.closeUntil = now + closelyFor
 	}
@@ -114,6 +120,11 @@ func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
 			ask(i - 1)
 		}
 	}
+}
+
+func (g *Group) isNegligible() bool {
+	light, heavy := &g.Brakes[Light], &g.Brakes[Heavy]
+	return !light.IsOn() && !heavy.IsOn() && light.gas+heavy.gas < negligibleGas && g.gas < negligibleGas
 }
 
 // Hear takes a replica's answer, or nil if the question has failed.

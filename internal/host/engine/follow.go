@@ -28,9 +28,10 @@ const (
 	// A host stands by once nobody has waited for one of its entries for standbyAfter.
 	standbyAfter = 100 * time.Millisecond
 
-	// A quiet group works in cycles of longestRest: each replica fetches the entries, and one runs them for all.
-	// Longer cycles would save more, but witnesses would be older.
+	// A host that would rest for longestRest rests until the process's next beat of quietCycle, at which it wakes anyway.
+	// Longer cycles would save more, but witnesses would be too old.
 	longestRest = 300 * time.Millisecond
+	quietCycle  = forgetEvery
 
 	// currentFor is how long after asking for the log's end a host counts as up to date.
 	currentFor = 2500 * time.Millisecond
@@ -151,6 +152,9 @@ func (e *Engine) followLog() error {
 
 // rest ends early if somebody comes to wait for an entry.
 func (e *Engine) rest(length time.Duration) {
+	if length >= longestRest {
+		length = wait.UntilBeat(quietCycle)
+	}
 	e.follower.restsUntil.Store(int64(time.Since(started) + length))
 	defer e.follower.restsUntil.Store(0)
 	select {
@@ -176,12 +180,12 @@ func (e *Engine) pace() pace {
 
 // givesWitnesses reports whether witnesses come from this host, or from a replica that takes its outcomes.
 func (e *Engine) givesWitnesses() bool {
-	return e.isAskedForWitnesses() || time.Since(started)-time.Duration(e.shares.toldAt.Load()) < 2*longestRest
+	return e.isAskedForWitnesses() || time.Since(started)-time.Duration(e.shares.toldAt.Load()) < 2*quietCycle
 }
 
 // isAskedForWitnesses reports whether this host is asked first, or has lately been asked in place of that one.
 func (e *Engine) isAskedForWitnesses() bool {
-	return e.first() || time.Since(started)-time.Duration(e.follower.askedAt.Load()) < 2*longestRest
+	return e.first() || time.Since(started)-time.Duration(e.follower.askedAt.Load()) < 2*quietCycle
 }
 
 // first reports whether everyone in this host's zone asks it before the group's others.

@@ -127,7 +127,7 @@ func TestAHostThatRestsWithNothingToDoDoesNotSeemToLag(t *testing.T) {
 	if got := e.progress().Taken; got != entry.Forever {
 		t.Errorf("while it rests, it says that it has the log only up to %d", got)
 	}
-	time.Sleep(longestRest)
+	time.Sleep(2 * quietCycle)
 	if got := e.progress().Taken; got != 100 {
 		t.Errorf("it has the log up to 100 and wants more, and says %d", got)
 	}

@@ -17,14 +17,21 @@ type Version struct {
 	Stored bool
 }
 
-// Newest returns the key's newest finished version.
+// mostPassed bounds the unfinished writers that Newest looks past. A hot key has thousands in a host that lags, and runs wait meanwhile.
+const mostPassed = 16
+
+// Newest returns the key's newest finished version or, behind many unfinished ones, its version at the end of the executed prefix.
 func (g *Graph) Newest(k entry.Key) Version {
-	asOf := g.watermark
+	asOf, passed := g.watermark, 0
 	for t := range g.writersOf(&k, entry.Forever) {
 		if t.Outcome != nil {
 			return Version{Value: t.Outcome.Find(&k).After, AsOf: asOf}
 		}
-		asOf = t.Position - 1
+		if asOf, passed = t.Position-1, passed+1; passed > mostPassed {
+			_, executed := g.Prefix()
+			v, _ := g.At(k, executed)
+			return v
+		}
 	}
 	return Version{AsOf: asOf, Stored: true}
 }
@@ -51,7 +58,9 @@ func (g *Graph) Answer(placed *placement.Map, k entry.Key, p entry.Position, new
 		return Version{}, missing
 	}
 	if newest {
-		v = g.Newest(k)
+		if later := g.Newest(k); later.AsOf >= v.AsOf {
+			v = later
+		}
 	}
 	// What a move brings goes only to the store. The move that counts is the
 	// last before the version, even if the key has left again since.

@@ -41,3 +41,20 @@ func TestCreationsCountUntilTheyAreStored(t *testing.T) {
 		t.Errorf("%d, and then %d", before, g.Creations())
 	}
 }
+
+// The first and the third of a hot key's writers are finished, and many others are not.
+func TestAWitnessBehindManyUnfinishedWritesIsNoOlderThanAskedFor(t *testing.T) {
+	var k entry.Key
+	g := New(0, 0)
+	for p := range entry.Position(3 + 2*mostPassed) {
+		g.Add(&entry.Entry{Place: entry.Place{Position: p + 1}, Attempt: entry.Attempt{Claims: entry.Claims{{Key: k, Write: true}}}}, nil)
+	}
+	for _, p := range []entry.Position{1, 3} {
+		g.Finish(g.Task(p), &entry.Outcome{Changes: []entry.Change{{Key: k, After: [32]byte{byte(p)}}}})
+	}
+	for after, want := range map[entry.Position]entry.Position{0: 1, 1: 1, 3: 3} {
+		if v, missing := g.Answer(placement.New(1), k, after, true); missing != 0 || v != (Version{Value: [32]byte{byte(want)}, AsOf: want}) {
+			t.Errorf("asked for %d or later, it gives %+v; missing %d", after, v, missing)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"iter"
-	"slices"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/step"
@@ -99,6 +98,5 @@ func (g *Graph) writersOf(k *entry.Key, from entry.Position) iter.Seq[*Task] {
 	}
 }
 
-func (t *Task) mayWrite(k *entry.Key) bool {
-	return slices.ContainsFunc(t.Entry.Claims, func(c entry.Claim) bool { return c.Write && c.Key == *k })
-}
+// mayWrite takes a key that has the hash of one of the task's writes. To err for an unfinished task would only make an answer older.
+func (t *Task) mayWrite(k *entry.Key) bool { return t.Outcome == nil || t.Outcome.Find(k) != nil }

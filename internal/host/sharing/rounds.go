@@ -9,7 +9,7 @@ import (
 // A round is long enough for another replica to fetch an entry, run it and tell of it. Hosts fetch sooner the more entries come.
 const (
 	shortestRound = 75 * time.Millisecond
-	longestRound  = 400 * time.Millisecond
+	longestRound  = 600 * time.Millisecond
 	roundEntries  = 256
 )
 
