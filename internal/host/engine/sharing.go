@@ -127,7 +127,7 @@ func (e *Engine) sendOutbox() {
 	request := sharing.Pack(&o.packed, o.list)
 	for _, m := range e.env.Network.Hosts(e.env.Self.Group) {
 		if m.Name != e.env.Self.Name {
-			protocol.Tell.Notify(m.Peer, request)
+			_ = protocol.Tell.Send(m.Peer, request) // a reply would wake both. The audit's calls show if the connection is dead
 		}
 	}
 	e.shares.toldAt.Store(int64(time.Since(started)))
