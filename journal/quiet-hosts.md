@@ -37,6 +37,22 @@ alone, sequencers and the gateway cost the same, and the relay a tenth more. Seq
 **Larger, rarer packets gained nothing.** A first host that rested 10 ms after a small reply, unless asked for an outcome, took 603 and 621 µs/tx for 595 and 587:
 the timer's wake-ups replace the packets'. It would also have made witnesses older. What is left is flat: collection is 2.5 to 5%, and the store about 3 to 7%.
 
+## One beat, and fewer questions
+On separate machines, 1,200 hosts took 17.5 cores at 15,000 tx/s and 27 at 45,000. So about 10 ms of each host's second do not depend on the load.
+
+- A host with under 100 entries a second now rests until its process's next beat of 500 ms, at which it wakes anyway. It had a timer of its own, of 300 ms.
+- A gateway's shard asks for no progress of a group that it has sent under 500,000 gas. On separate machines those questions had been a fifth of all that gateways asked of hosts.
+- Told outcomes get no reply. That came after the runs below, and was not measured.
+
+| 16 groups under `steady` at 200 tx/s, four shared cores, one run each | Each host's ms a second | Its switches a second |
+|---|---|---|
+| `612f6442` | 6.7 | 119 |
+| [Shared runs](shared-runs.md) | 7.4 | 135 |
+| And the first two changes | 5.8 | 103 |
+
+So the gain is an eighth, and quiet hosts are still far from their floor. In a trace, half of a spare host's switches were the monitor thread's, which each timer and each write of the boot memo wakes.
+Witnesses are most of what is left, at about 0.7 requests a transaction. They can't be gathered: a gateway asks a quiet host less often than a transaction may wait.
+
 ## Memory once idle
 
 In MiB; the median host, and the largest. Of each figure 36 is the binary, which all processes share.

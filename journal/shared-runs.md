@@ -32,6 +32,33 @@ scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 600
 go run ./lab/hoststage -cores "8-15 16-23 24-31" -rate 130000 peak.log
 ```
 
+**A crowded machine,** 20 shared cores, with a log of 100,000 senders of which 142,000 entries are timed, flat out. Three alternating runs of under 2 s, but for one that stalled. "Before" is `612f6442`, so "after" also has the store's spills beside its loop.
+
+| | Before | After |
+|---|---|---|
+| Entries a second | 81,500; 74,300; 28,100 | 119,200; 92,100; 119,800 |
+| The busiest replica's µs | 42; 45; 41 | 27; 31; 29 |
+| All three replicas' µs | 87; 92; 118 | 80; 90; 82 |
+| Runs of each entry | 1.8; 2.0; 3.0 | 1.04 each time |
+| The busiest receiving loop's µs; storing loop's | 3.1 to 4.1; 4.7 to 9.0 | 1.6 to 2.8; 3.6 to 5.5 |
+
+With one replica frozen for 250 ms of every 300, the other two ran 51% and 48% of 80,000 entries a second at 35 µs each, and lagged by at most 243 ms (one run).
+
+**Sharing alone gained a fifth.** On a quiet machine, with a million senders and 514,000 entries, the first version followed 61,400 to 64,700 entries a second, against 46,300 to 54,200. Its busiest replica took 46 to 50 µs, against 63 to 67. Two other limits were next:
+
+| Step; single runs on the crowded machine | Entries a second | The receiving loop's µs |
+|---|---|---|
+| Shared runs, with each task's claims walked once outside the lock | 91,500 | 3.9 to 5.2 |
+| A relay cuts the next page while any cores decode the last | 74,400 | 1.1 to 9.3 |
+| A witness looks past at most 16 unfinished writes | 103,200 | 1.5 to 2.4 |
+
+The second step made it worse by itself, since it let a backlog build up. A witness of a hot key then looked past thousands of unfinished writes under the engine's lock, which took a fifth of all CPU. So **a host that lagged got slower,** as it had always done.
+
+On separate machines, the first version's replicas took 37 to 44 µs a transaction, where the runner had taken 80.
+
+**Not done: reusing claims.** A replica still allocates 10 KB for an entry, of which claims were 1.5 and the store's about 4. All allocation is a tenth of its CPU, and collection 7%. So reuse would save about 2%, and the referee, leads' answers and reads all hold entries for a time.
+
 ## Wrong guesses
 - **A host first ran everything until it had caught up, and told of nothing.** Three that start under an overload never catch up, so each ran all entries for good. The stage showed that on a crowded machine.
 - **A host that could get no inputs copied its peers once a second, for ever.** `watchReturns` had no back-off, and a runner's results had hidden that. `TestAHostThatIsSlowToWarmUpStaysWithTheLog` found it.
+- **The stage stuck in two runs of six.** Its relay made no second runs, and a host asks only four other hosts, which there did not exist. We showed that an unsettled entry sticks without that and passes with it, but did not reproduce those two runs.

@@ -81,11 +81,21 @@ In the simulation, only `TestGatewaysBrakeForSlowHosts` reaches it.
 - **Holding all that the group has to run.** First transactions whose only tie to it was their sender's account waited behind its load, and the others' worst second had a p99 of 8.3 s. A flow of their own gave 2.0 and 2.2 s, since the rate itself is small at times.
   They are now held only while they are most of the group's backlog.
 
+## With shared runs
+Replicas now [share the runs](shared-runs.md), so nobody yields a role. Four more causes of stalls went:
+- **A host copies no peer that lags itself,** and none that is less than half a second ahead. A peer 200 results ahead had been enough.
+- **A gateway waits up to 1.5 s for a group that gives other witnesses,** in place of suspecting it after 250 ms. The lane does not, since its chain waits behind a fetch.
+- **A host that rests with nothing to do reports no lag.** It rests the longer the fewer entries come, so a brake that had cut the rate saw more lag, and could not raise it (by reading).
+- **A witness of a hot key** no longer costs more the further a host lags.
+
+These were measured only together. With all three hosts of the token's group frozen for 90 ms of every 100, `hot-pool` at 6,000 tx/s on 20 shared cores was carried whole, in one run:
+4,400 receipts a second touched the group, the fewest were 3,633, and the others' worst second had a p99 of 51 ms. So the hosts nearly kept up.
+At 9,000, on a machine that was overloaded even without the fault, one run carried 6,900 tx/s and one of `612f6442` 4,900. **Dips to a tenth of the mean remained** in both. A true overload of the hosts has not been timed on a quiet machine.
+
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
-- A shard that sends a group little asks it only every 1.2 s, so it is slow to brake.
+- A shard that sends a group little asks it only every 1.2 s, so it is slow to brake. Under 500,000 gas in that time, it does not ask.
 - A held transaction is run twice at its gateway.
 - Shares are equal within a shard. A client that uses more gateways gets more.
 - A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.
-- A replica that waits between two pages of results that are cut short by their size still repeats its runner's word.
-- **It has not run on separate machines, nor with more than two gateways on real processes.**
+- The scenario `slow-hosts` has too little load to bring the brake on.
