@@ -210,8 +210,9 @@ func (k *keeper) follow(ctx context.Context) error {
 	} else {
 		err = k.listBucket(ctx)
 	}
-	// Without a block, the bucket may not have been listed yet. What manifests keep becomes needless only when snapshots are published.
-	if end := k.sealed.End(); end.LastBlock > 0 && k.Schedule.Keep == 0 {
+	// Without a block, the bucket may not have been listed yet. With manifests, snapshots are removed only when others are published.
+	manifests, unlisted := k.Root().Numbers(manifestPrefix)
+	if end := k.sealed.End(); end.LastBlock > 0 && len(manifests) == 0 && unlisted == nil {
 		for _, g := range k.net.Groups() {
 			err = errors.Join(err, k.Root().removeNeedless(g, end.Last, nil))
 		}
