@@ -32,6 +32,34 @@ checks for forks are the old code. The whole copy stays for networks whose hosts
 My first version swept before the upload. A store that was half copied would then have had its snapshots set aside, and the other half deleted, before anything replaced them.
 A recovered log takes new directories, so a rehearsal on a copy of the folder deletes nothing of the original's. The price is one whole upload after a recovery.
 
+## Measured
+
+An import of 400,000 random slots for each group, two replicas, 200 tx/s, and SeaweedFS 4.18 as the bucket for history and uploads.
+All of it shared four cores with other work, so the times are rough. One run each.
+
+| | 1 group, 27 MiB | 10 groups, 270 MiB |
+|---|---|---|
+| `weft backup`, first: time, peak memory, bytes that it read | 2.3 s, 80 MiB, 2.6 MB | 4.2 s, 84 MiB, 3.4 MB |
+| `weft backup`, second | 1.7 s, 77 MiB, 1.1 MB | 2.0 s, 77 MiB, 1.8 MB |
+| The largest host: before, and at its peak during both | 179, 279 MiB | 166, 280 MiB |
+| `weft recover`, which waits 5 s for a bucket | 5.5 s, 82 MiB, 4.5 MB | 5.7 s, 84 MiB, 4.6 MB |
+| `weft restore` of one host | 1.2 s, 131 MiB, 30 MB | 0.7 s, 134 MiB, 30 MB |
+| `weft restore` of a machine, with 1 and with 7 hosts | 1.3 s, 150 MiB, 32 MB | 4.7 s, 184 MiB, 207 MB |
+| `weft verify --group 0` | 2.2 s, 137 MiB | 2.8 s, 135 MiB |
+
+A machine's restore takes its hosts in turn. I did not trace its further 34 MiB, nor how much of a host's further 100 MiB is the upload's and how much the load's.
+
+SECOND
+
+**What clients notice.** Two groups of 800,000 slots, 3,000 tx/s for 6 s, on 20 cores that other work shared. The backup ran with `--every 1s`, so two hosts were uploading nearly all the time, to a folder.
+
+| In turn | p50, ms | p99, ms | Cores of all six hosts |
+|---|---|---|---|
+| No backup | 7.3, 6.7, 7.4 | 17.4, 17.6, 17.1 | 0.9, 1.0, 0.8 |
+| Uploads at 32 MiB/s | 8.1, 7.4, 8.1 | 21.6, 19.6, 22.4 | 1.7, 1.7, 1.5 |
+
+So an upload takes about a third of a core. Those rounds also had history seal early, and the command copy it, which an hourly backup does far less. I have no figure without the pace.
+
 ## Going back to a time
 
 A manifest keeps a ledger, and names a snapshot of each group. `--until` writes the start of the segment that has the target as a segment of its own,
@@ -53,5 +81,5 @@ It runs Weft's own EVM, and trusts the snapshot. So it finds a wrong disk, a wro
 ## What still goes through one process
 
 - **The ledger:** every sender's nonce and all code, in memory, and written whole in each round. Each restore reads it too. It grows with senders and code, not with slots.
-- **History,** unless that is in a bucket.
+- **History.** The command copies it unless it is in a bucket, and even then reads each new segment for the ledger.
 - The folder itself can't be a bucket: a recovery and a sequencer's restore write to it, and rely on its lock and on renaming.

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,7 +72,8 @@ func TestUploadsGrowWithTheChangesAndLeadBackToATime(t *testing.T) {
 		fill(first, perCall)
 	}
 	counter := n.deployCounter()
-	load := n.client.Stream(100*time.Millisecond, func() hexutil.Bytes { return testnet.Call(*counter, nil) })
+	loader, nonce := testnet.NewKey(), new(atomic.Uint64) // one sender, so that the load changes no more keys if the test takes longer
+	load := n.client.Stream(100*time.Millisecond, func() hexutil.Bytes { return testnet.Sign(loader, nonce.Add(1)-1, counter, nil) })
 
 	backup, store := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "store")
 	n.Refuses("is neither a folder nor", "backup", "--cluster", n.ClusterFile, "--to", backup, "--upload", "ftp://127.0.0.1/x")
