@@ -49,7 +49,12 @@ All of it shared four cores with other work, so the times are rough. One run eac
 
 A machine's restore takes its hosts in turn. I did not trace its further 34 MiB, nor how much of a host's further 100 MiB is the upload's and how much the load's.
 
-SECOND
+**After 1% has changed,** evenly over 80,000 slots, under load, and with other replicas uploading: 115 kB beside 3,323 kB, or 3.5%, in each of three runs. Half of that is the backup's own folder (`TestUploadsGrowWithTheChanges…`).
+The changes count double there, since so small a layer has one piece.
+
+Two runs of that test wrote 9.5% instead. I blamed the pack of results at the snapshot's position, and cut that down to its last result, which a store must be able to give.
+That bounds the overhead, but was not the cause. A host stores results some time after their receipts, so the first snapshot had lacked the last 5% of the filling. In other runs the second lacked the changes, and the test passed on 372 bytes.
+History had the rest either way. Now the command first waits until the host has stored the log's end, and prefers a replica that does.
 
 **What clients notice.** Two groups of 800,000 slots, 3,000 tx/s for 6 s, on 20 cores that other work shared. The backup ran with `--every 1s`, so two hosts were uploading nearly all the time, to a folder.
 

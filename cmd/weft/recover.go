@@ -210,7 +210,7 @@ func printRecovery(r *recovery.Result, until recovery.Target, from, out string) 
 		fmt.Printf("Nodes were changed after the backup last saved their list, so the new network goes by that of %s.\n", r.NodesFrom)
 	}
 	for _, g := range r.NewGroups {
-		fmt.Printf("Group %d was added after the backup last saved the list of nodes. Its hosts are laid out beside those of the first group.\n", g)
+		fmt.Printf("Group %d was added after the backup last saved the list of nodes, or removed after that position. Its hosts are laid out beside those of the first group.\n", g)
 	}
 	if len(r.Overruled) > 0 {
 		fmt.Printf("A faulty node gave wrong receipts for the positions %v. They now have the right ones: tell their clients to fetch them again.\n", r.Overruled)

@@ -8,8 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/database"
 )
 
@@ -40,10 +42,7 @@ func Export(fs vfs.FS, dir string, yield func(key, value []byte) error) (_ Origi
 	for _, span := range spans {
 		err := s.iterate(span[0], span[1], func(it *pebble.Iterator) error {
 			for ok := it.First(); ok; ok = it.Next() {
-				value, err := it.ValueAndErr()
-				if bytes.Equal(it.Key(), headKey) {
-					value = h.encode()
-				}
+				value, err := h.exportedValue(it)
 				if err == nil && h.needs(it.Key(), value) {
 					err = yield(it.Key(), value)
 				}
@@ -60,6 +59,26 @@ func Export(fs vfs.FS, dir string, yield func(key, value []byte) error) (_ Origi
 	return s.originAt(h), nil
 }
 
+// exportedValue gives the head its new oldest position, and takes the results before that out of a pack.
+func (h *head) exportedValue(it *pebble.Iterator) (value []byte, err error) {
+	if bytes.Equal(it.Key(), headKey) {
+		return h.encode(), nil
+	} else if it.Key()[0] != packSpace {
+		return it.ValueAndErr()
+	}
+	_, err = visitPack(it, func(pack []byte) (bool, error) {
+		tally, kept := parseTally(pack), pack[tallyBytes:]
+		err := unpack(pack, 0, max(h.oldest, 1)-1, func(r protocol.Result, _ int) (err error) {
+			count(&tally, &r)
+			_, _, kept, err = cutItem(kept)
+			return err
+		})
+		value = s2.Encode(nil, append(appendTally(nil, tally), kept...))
+		return false, err
+	})
+	return value, err
+}
+
 // needs reports whether a record says anything of the positions from the head's oldest on.
 func (h *head) needs(key, value []byte) bool {
 	switch key[0] {
@@ -67,10 +86,12 @@ func (h *head) needs(key, value []byte) bool {
 		position, digits, _, err := cutItem(value)
 		return err != nil || len(digits) > 0 || position > h.oldest
 	case historySpace:
-		if _, space, _ := splitHistoryKey(key); space == zeroSpace {
+		_, space, _ := splitHistoryKey(key)
+		if space == zeroSpace {
 			return h.oldest < h.position
 		}
-		return entry.Position(binary.BigEndian.Uint64(key[len(key)-8:])) >= h.oldest
+		last := entry.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
+		return last > h.oldest || last == h.oldest && space == logSpace // a version is what a change found, so it is of the position before
 	}
 	return true
 }

@@ -37,6 +37,8 @@ const (
 	DefaultKeep = 24 * time.Hour
 	// uploadStall is how long an upload may make no progress before another replica is asked.
 	uploadStall = 2 * patience
+	// storePatience is how long a host may take to store what the log has.
+	storePatience = 5 * time.Second
 )
 
 // A policy is the content of policyFile: what the operator has asked for, so that a round without flags does the same.
@@ -234,7 +236,7 @@ func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place) 
 	k.damaged.Delete(g)
 	var progress *protocol.UploadProgress
 	var failures error
-	for _, m := range slices.Backward(sources) { // those that stand by have more to spare
+	for _, m := range k.inTurn(ctx, sources) {
 		if progress, err = k.askToUpload(ctx, m, base); err == nil || ctx.Err() != nil {
 			break
 		}
@@ -263,6 +265,23 @@ func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place) 
 		return errStranded
 	}
 	return nil
+}
+
+// inTurn orders a group's hosts for an upload. The last replicas have the most to spare. But the first is one that has stored the log
+// up to its present end, if any does so soon: a snapshot should be no older than its round.
+func (k *keeper) inTurn(ctx context.Context, hosts []*peers.Member) []*peers.Member {
+	slices.Reverse(hosts)
+	call, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	head, err := k.net.Latest(call)
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		call, cancel := context.WithTimeout(ctx, storePatience)
+		_, behind := protocol.Outcomes.Call(call, hosts[i].Peer, &protocol.OutcomesRequest{After: head.Position, Last: head.Position})
+		if cancel(); behind == nil {
+			return slices.Concat(hosts[i:], hosts[:i])
+		}
+	}
+	return hosts
 }
 
 // askToUpload returns once a host has finished, failed or stalled.

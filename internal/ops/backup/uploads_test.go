@@ -96,6 +96,34 @@ func TestAGroupComesBackFromWhatDifferentReplicasUploaded(t *testing.T) {
 	}
 }
 
+func TestAHostThatIsBehindUploadsOnlyIfTheOthersFail(t *testing.T) {
+	if clocktest.Run(t, TestAHostThatIsBehindUploadsOnlyIfTheOthersFail) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	r.Run(100)
+	protocol.Outcomes.Handle(r.Env(replicas[2]).Server, func(context.Context, *protocol.OutcomesRequest) (*protocol.OutcomesReply, error) {
+		return nil, rpc.Errorf(rpc.NotReady, "it is catching up")
+	})
+	asked := make(chan string, len(replicas))
+	for _, name := range replicas {
+		protocol.Upload.Handle(r.Env(name).Server, func(context.Context, *protocol.UploadRequest) (*protocol.UploadProgress, error) {
+			asked <- name
+			return nil, rpc.Errorf(rpc.Failed, "its disk is bad")
+		})
+	}
+	b := newBackup(t, r)
+	if err := b.Keep(t.Context(), r.Operator, backup.Schedule{Upload: t.TempDir()}); err == nil || !strings.Contains(err.Error(), replicas[0]+": its disk is bad") {
+		t.Fatalf("got %v", err)
+	}
+	if order := []string{<-asked, <-asked, <-asked}; order[2] != replicas[2] {
+		t.Errorf("it asked %v", order)
+	}
+	if kept, known := manifestsOf(t, b), health.NewMonitor(r.Operator).Look().Backup; len(kept) > 0 || known != nil {
+		t.Errorf("without group 0, the backup counts as whole: %v, %v", kept, known)
+	}
+}
+
 func TestDamagedUploadsAreMendedOrMadeAgain(t *testing.T) {
 	if clocktest.Run(t, TestDamagedUploadsAreMendedOrMadeAgain) {
 		return

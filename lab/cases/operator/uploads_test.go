@@ -85,12 +85,15 @@ func TestUploadsGrowWithTheChangesAndLeadBackToATime(t *testing.T) {
 	time.Sleep(2 * time.Second)
 
 	mistake := time.Now()
-	fill(0, slots/100)
+	for first := 0; first < slots/100; first += perCall / 10 { // a snapshot also has the result at its own position, which must be small beside the state
+		fill(first, perCall/10)
+	}
 	n.Do(launch.Kill, "host-0-2", "host-1-2")
 	n.Weft("backup", "--cluster", n.ClusterFile, "--to", backup)
 	second := n.writtenSince(mistake, store, backup)
-	if t.Logf("the first backup wrote %d bytes, and the second %d", whole, second); second*20 >= whole || firstSlot() == before {
-		t.Error("that is 5% or more, or nothing had changed")
+	t.Logf("the first backup wrote %d bytes, and the second %d", whole, second)
+	if second*20 >= whole || n.writtenSince(mistake, store)*100 < whole || firstSlot() == before {
+		t.Error("that is 5% or more, or too little to have the changes")
 	}
 	if said, _ := n.TryWeft("status", "--cluster", n.ClusterFile); !strings.Contains(said, "The newest whole backup is") {
 		t.Errorf("the status is:\n%s", said)
