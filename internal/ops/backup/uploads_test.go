@@ -244,6 +244,9 @@ func TestANetworkGoesBackToBeforeAMistake(t *testing.T) {
 			r.Move(0, 1) // the mistake
 			time.Sleep(8 * time.Second)
 			round(t, r, b, backup.Schedule{})
+			if need, err := b.Needs(t.Context(), r.Operator); err != nil || need.After > manifestsOf(t, b)[0].Position {
+				t.Errorf("a drop would not keep what the first manifest needs: %+v, %v", need, err)
+			}
 			if _, err := historyadmin.Drop(t.Context(), r.Operator, manifestsOf(t, b)[1].Block, []*backup.Backup{b}, io.Discard); err != nil {
 				t.Fatal(err)
 			}
