@@ -22,6 +22,37 @@ Each row adds one change to those above it. These are single runs of the scripte
 | **A batch's counts were tried in the wrong order.** [The nearest higher number](keys-behind-a-counter.md) in a full bundle is often another account's count, or an offset | The first try is the number that follows the account which the run has just used | `full-bundles`, 4,000 in flight: 4,576 guesses and 2.9 runs in the lane; 1.19 s for 7,051 | 2,549 and 2.3; 1.08 s |
 | **A waiting chain was run again and again.** A job behind one that waits for credit dropped its run before it had learned its own flow. So each credit for the first woke all the others, and they all ran | Such a job keeps the flow of its run, and waits for credit before the next | `entry-point`, 4,000 in flight: 11.1 runs at gateways. Eight chains of 200 mints: 27 | 4.9; 1.9 |
 
+## On real processes
+One machine with 32 cores of its own, 8 groups, 3 gateways, one lane and `--rtt 2ms`, started cold. Every receipt was right. **Each figure is one run,** of 5 to 7 s or of a fixed count.
+The machine's host was busy during the runs marked *, which therefore say too little for their build. "After" also has an hour of other changes, to forerunners, hosts and steady calls.
+
+| Workload | Offered | `48af630c` | Before | After |
+|---|---|---|---|---|
+| `nft-drops` | 10,000 | 6,347 tx/s; p99 4,258 ms * | p99 2,375 | 142 |
+| `cold-drops` | 10,000 | 8,052; 2,340 * | 360 | 93 |
+| `makers` | 10,000 | p99 93 | 68 | 69 |
+| `full-bundles` | 2,400 | 775 tx/s * | 1,567 * | 1,628 * |
+| `entry-point` | 4,000 in flight | 2,485 tx/s; p99 1,908 | | 4,875; 1,095 |
+| `busy-sender` | The same | 9,035; 795 | 12,467; 635 | 10,524; 735 |
+| `order-books` | The same | 12,097; 688 | 15,832; 711 | 16,582; 590 |
+| `dynamic` | The same | 19,795; 714 | | 27,914; 324 |
+
+- **Twice the release's rate is missed** for the last three, at 1.2 to 1.4 times. Their nodes already took 23 to 25 of the 32 cores. In `order-books` and `dynamic` the lane's loop was 78 and 87% busy. `busy-sender` is one chain of runs on one worker. We did not trace its fall, which is within what single runs differ by.
+- **`makers` never showed the trouble that it was written for.** The two lanes' fight would fit, since makers have chains and books begin cold, but we did not see it there.
+- `full-bundles` still takes nine runs for each bundle in a backlog, and its cold first second carried only 663.
+- **Bursts miss their goal** of 1.3 times the others' median. In `peak` at 15,000 tx/s, with its cold first second, they had 67 ms against 29. On the scripted network they have 19 to 24 against 12, in one round of the log.
+  There, a maker's 225 nonces are 6 ms of runs in series, 4 ms for one wrong guess, and 4 ms for the witnesses of the new orders' slots, which no call that skips the lane needs. The short bursts of `makers` have 1.06 times the median.
+
+## One sender's backlog on starved cores
+[One run](full-runs.md) had suggested that the third release gets through one sender's resends where this design does not. The waiting chain above would explain that, since its runs grew with the square of its length. We did not repeat that test.
+In its place one client sent 16,000 nonces over HTTP at 2,000 a second, kept the hundredth back for 8 s, and repeated each refused one after 200 ms. These are single runs on four cores of a busy machine, and under different loads:
+
+| | Beside | |
+|---|---|---|
+| `48af630c` | Tests | 1,171 receipts after 44 s |
+| Before the last two changes | Tests | All in 24 s |
+| After them | Eight busy loops | All in 16 s |
+
 ## Wrong guesses
 - We expected bundles to be worst, and had designed a repair that shifts a deposit by a difference in place of running the chain again. The lane's own benchmark does show five runs for each bundle, but its stand-in gateways assume no counts. On real processes the limit was [the forerunners' rehearsals](forerunners.md).
 - We expected a burst to wait for credit or for its sender's reach. One of 256 nonces was prepared within 4 to 30 ms even at one gateway. Its time went in the waits above.

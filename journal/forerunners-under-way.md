@@ -16,7 +16,7 @@ Three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores
 | Aim | Where it stands |
 |---|---|
 | A slow group causes no stop-and-go | Met on the scripted network, and not on real processes |
-| The awkward traffic; replicas that share the runs; results out of Pebble; bursts of nonces | Not begun |
+| Replicas that share the runs; results out of Pebble | Not begun |
 
 ## A machine that freezes
 
