@@ -21,7 +21,7 @@ One more step after each that sends a fetch.
 ## The second fix: heavy runs leave the loop
 The tester's call now had its receipt after 15 s. But it still ran on the lane's loop, and calls of an unrelated busy contract waited for up to 1.2 s.
 
-Another core now makes each heavy run and each scout, and is suspended whenever it needs the lane's map (`lane/serial/errand.go`). A heavy job's hold stops only the writers of the keys that it has read, and other heavy jobs (`heavy.go`).
+Another core now makes each heavy run and each scout, and is suspended whenever it needs the lane's map (`lane/serial/heavy.go`). A heavy job's hold stops only the writers of the keys that it has read, and other heavy jobs (`heavy.go`).
 An earlier form of this looped until a test had taken 83 GB.
 
 **Tests.** `TestASlowCallInTheLaneHoldsUpNoOtherBusyContract` fails without the fix. A case like the tester's ran on real processes, once with each build, on three cores that were busy with other work.
