@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/fair"
@@ -90,11 +89,22 @@ type awaited struct {
 }
 
 func (p *Panel) await(c *Case) {
-	if c.Gas > rerun.LightGas {
-		p.clock.After(p.caller.Patience()+fair.LongestRun(c.Gas), func() { p.giveUp(c) })
-	} else {
+	if c.isLight() {
 		p.awaited.Push(awaited{c, p.clock.Now()})
+	} else {
+		p.awaitHeavy(c, mostDelays)
 	}
+}
+
+// awaitHeavy gives forerunners that still answer as long as a rerun would have. Heavy runs queue, and one more would only take their cores.
+func (p *Panel) awaitHeavy(c *Case, delays int) {
+	p.clock.After(p.caller.Patience()+fair.LongestRun(c.Gas), func() {
+		if delays > 0 && c.isOpen() && slices.ContainsFunc(c.expected, func(l *link) bool { return p.runsAhead(l, p.clock.Now()) }) {
+			p.awaitHeavy(c, delays-1)
+		} else {
+			p.giveUp(c)
+		}
+	})
 }
 
 // expire has the cases rerun that have waited too long for forerunners. It returns when the next will have.
@@ -133,7 +143,7 @@ func (p *Panel) sendToForerunners() {
 }
 
 func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Case) {
-	sent := l.send(p.clock.Now(), 0)
+	sent := l.send(p.clock.Now(), 0, light) // it is answered within RunsPatience, whatever it asks for
 	p.world.Runs(l.Name, &protocol.RunsRequest{Wanted: wanted}, func(reply *protocol.RunsReply, err error) {
 		now, hasFailed := p.clock.Now(), err != nil || len(reply.Runs) != len(cases)
 		if l.hear(sent, now, hasFailed); hasFailed {
@@ -143,7 +153,9 @@ func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Cas
 		case hasFailed || reply.IsCold:
 			l.behindAt = now
 		case now-sent.sentAt > p.caller.Patience():
-			l.noteLate(now)
+			if slices.ContainsFunc(cases, (*Case).isLight) { // heavy runs may rightly take long, and hold up no light one
+				l.noteLate(now)
+			}
 		case slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }):
 			l.behindAt = 0
 		}

@@ -29,6 +29,8 @@ const (
 	weights
 )
 
+func (c *Case) isLight() bool { return weightOf(c.Gas) == light }
+
 func weightOf(gas uint64) weight {
 	if gas > rerun.LightGas {
 		return heavy
@@ -61,6 +63,7 @@ type link struct {
 type call struct {
 	sentAt     time.Duration
 	gas        uint64
+	weight     weight
 	isAnswered bool
 }
 
@@ -81,9 +84,9 @@ func (l *link) lag(now time.Duration) time.Duration {
 }
 
 // send notes a request. One that may rightly take long says nothing of the node's lag.
-func (l *link) send(now time.Duration, gas uint64) *call {
-	c := &call{sentAt: now, gas: gas}
-	if l.openGas[weightOf(gas)] += gas; gas <= rerun.LightGas {
+func (l *link) send(now time.Duration, gas uint64, w weight) *call {
+	c := &call{sentAt: now, gas: gas, weight: w}
+	if l.openGas[w] += gas; w == light {
 		l.open.Push(c)
 	}
 	return c
@@ -92,7 +95,7 @@ func (l *link) send(now time.Duration, gas uint64) *call {
 // hear notes the end of a request.
 func (l *link) hear(c *call, now time.Duration, hasFailed bool) {
 	c.isAnswered, l.answeredAt, l.isSilent = true, now, false
-	if l.openGas[weightOf(c.gas)] -= c.gas; c.gas <= rerun.LightGas && !hasFailed {
+	if l.openGas[c.weight] -= c.gas; c.weight == light && !hasFailed {
 		l.usual += (min(now-c.sentAt, 2*l.usual+firstPause) - l.usual) / 16 // one stall must not pass for the usual
 	}
 	for l.open.Len() > 0 && l.open.Peek().isAnswered {

@@ -22,7 +22,7 @@ const (
 	mostDelays    = 3
 	mostDoublings = 6
 	// A node keeps up while its unanswered requests of one weight have less than windowGas, and the oldest has taken no more than a share of its patience.
-	windowGas      = 10 * rerun.LightGas
+	windowGas      = 10 * rerun.RequestGas
 	keepingUpShare = 3
 	// Cases that have no node to go to are looked at again after lookEvery, or in any step before that.
 	lookEvery = 5 * time.Millisecond
@@ -83,7 +83,7 @@ func (p *Panel) sendLine(w weight) {
 		i := slices.IndexFunc(batches, func(b *batch) bool { return b.to == l })
 		if i < 0 {
 			i, batches = len(batches), append(batches, &batch{to: l})
-		} else if b := batches[i]; b.gas+c.Gas > rerun.LightGas || b.bytes > limits.PieceBytes {
+		} else if b := batches[i]; b.gas+c.Gas > rerun.RequestGas || b.bytes > limits.PieceBytes {
 			p.send(b)
 			batches[i] = &batch{to: l}
 		}
@@ -186,8 +186,12 @@ func (p *Panel) addTo(b *batch, c *Case) {
 }
 
 func (p *Panel) send(b *batch) {
-	isHeavy := b.gas > rerun.LightGas
-	b.call = b.to.send(p.clock.Now(), b.gas)
+	w := light
+	if len(b.cases) > 0 {
+		w = weightOf(b.cases[0].Gas) // each line has its own batches
+	}
+	isHeavy := w == heavy
+	b.call = b.to.send(p.clock.Now(), b.gas, w)
 	patience := p.patienceWith(b.to)
 	if isHeavy {
 		patience += fair.LongestRun(b.gas)

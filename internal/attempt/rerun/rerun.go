@@ -60,16 +60,21 @@ func Answer(x *execute.Executor, codes cache.Codes, request *protocol.RerunReque
 	return reply, gas, nil
 }
 
-// LightGas bounds the gas of a request that is not heavy.
-const LightGas = 2 * fair.GasBudget
+const (
+	// An entry that may take more than LightGas is heavy, here as at a forerunner.
+	LightGas = fair.GasBudget
+	// RequestGas bounds a request for more than one run.
+	RequestGas = 2 * LightGas
+)
 
-// IsHeavy reports whether the runs of a request may take more than LightGas.
+// IsHeavy reports whether a request has a heavy entry, or may take more than RequestGas.
 func IsHeavy(request *protocol.RerunRequest) bool {
-	var gas uint64
+	var sum, most uint64
 	for _, wanted := range request.Wanted {
-		gas += MostGas(wanted.Entry)
+		gas := MostGas(wanted.Entry)
+		sum, most = sum+gas, max(most, gas)
 	}
-	return gas > LightGas
+	return most > LightGas || sum > RequestGas
 }
 
 // MostGas returns what a run of an entry may take.
