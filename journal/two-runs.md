@@ -77,6 +77,24 @@ Each was found by reading, and then shown by a test that failed, in `agreement/r
 | Two machines that differ waited silently | After a second the node logs it, and says it in `weft status` and `weft_node_awaits_third_machine`. It waits on if one of the two dies, since the survivor may be the wrong one | |
 | Heavy reruns went in the order of arrival | Clients take turns, by gas. With 100 of one client's in line, another's is agreed within 5 ms of the scripted world's time | Light ones keep the log's order, in which they are released |
 
+## Heavy runs made forerunners late
+Two slow tests failed on crowded cores, soon after the rule came in: `TestCallsThatReadTheBlockDoNotStopARealLane` and `TestRandomFaultsBesideTheAbuser`. The first had lost most of its margin, to three faults:
+
+- **A question about heavy entries alone made a forerunner late,** since it is held until a run has ended. Every other case was then rerun, and after 250 ms steady calls went to the lane. One heavy call could do that.
+- **Heavy meant two things:** over 1.5M gas at a forerunner, and over 3M at a finisher. A run between those took 40 ms in the forerunner's slow queue, and was rerun after 20 and hedged after 40, in one line with light ones.
+- **A heavy case gave forerunners the time of one run,** though they queue. Now it gives those that still answer four times that, as it does any other node.
+
+| The first test's case `NUMBER`, one run each on four shared cores | Before the rule | With it | Mended |
+|---|---|---|---|
+| The nodes' CPU, s | 96 | 139 | 107 |
+| Reruns that gateways and the lane asked for | | about 515 | 31 |
+| Another client's light calls: median, ms | 58 | 154 | 134 |
+| The same: longest | 626 | 3,354 | 1,296 |
+
+What is left is the forerunners' own runs, 11 s for each of the two. A run of under 1.2M of the slowest gas is still light, and may outlast a finisher's patience.
+
+I guessed that the second test had the same cause. It had not: its nodes took 93 s of CPU before the rule and 104 with it, and it passed both times, on half the cores that it is given. In the failed run the machine was too busy to judge waits for 63 s of 133, and a gateway's loop was busy for longer than its whole process had a core.
+
 ## What it replaced
 Sequencers compared each later settlement of an entry with the first, because a borrower's could hide the one that a client's receipt rested on. Both are agreed now, so that went, with its look-up for each settlement.
 Finishers no longer settle on a host's word, or leave calls of new code to hosts.
