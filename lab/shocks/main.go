@@ -32,7 +32,7 @@ type options struct {
 
 func main() {
 	testnet.ServeIfNode(useRealDisk)
-	o := options{Config: bench.Defaults(), shape: cluster.Shape{Relays: 3, Gateways: 3, Lanes: 2, Replicas: 3, History: 1}}
+	o := options{Config: bench.Defaults(), shape: cluster.Shape{Relays: 3, Gateways: 3, Lanes: 2, Forerunners: 3, Replicas: 3, History: 1}}
 	o.StateChecks, o.Patience = 1000, 20*time.Second
 	flag.StringVar(&o.Load.Workload, "workload", "hot-pool", "as for weft bench")
 	flag.StringVar(&o.Load.Uniswap, "uniswap", "", "as for weft bench")
@@ -94,11 +94,15 @@ func choose(names []string) (chosen []shock, err error) {
 }
 
 func printReport(r *bench.Report) {
-	var thousands, p99 []float64
+	var thousands, p50, p99, others []float64
 	for _, second := range r.Timeline {
 		thousands, p99 = append(thousands, float64(second.Receipts)/1000), append(p99, float64(second.Waits.P99))
+		p50, others = append(p50, float64(second.Waits.P50)), append(others, float64(second.Free.P99))
 	}
-	fmt.Printf("thousands of receipts in each second %.1f\np99 in ms %.0f\n", thousands, p99)
+	fmt.Printf("thousands of receipts in each second %.1f\np50 in ms %.0f\np99 in ms %.0f\n", thousands, p50, p99)
+	if r.Split != nil {
+		fmt.Printf("p99 of those that need not wait for the pool %.0f\n", others)
+	}
 	for _, e := range r.Events {
 		if r.Split != nil {
 			fmt.Println(e)

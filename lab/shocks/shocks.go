@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -24,11 +25,17 @@ type shock struct {
 func (s shock) String() string { return s.name }
 
 var shocks = []shock{
+	{"calm", signals, func(c *bench.Config, _ network) { c.Load.Duration = before + after }},
 	{"overload", signals, overload},
 	{"group", signals, pausedGroup},
 	{"zone", links, lostZone},
 	{"starved-leader", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.Leader, n.starve) }},
 	{"starved-lane", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.lane, n.starve) }},
+	{"frozen-leader", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.Leader, n.freeze) }},
+	{"frozen-lane", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.lane, n.freeze) }},
+	{"frozen-relay", signals, frozen(cluster.Relay)},
+	{"frozen-forerunner", signals, frozen(cluster.Forerunner)},
+	{"frozen-host", signals, frozenHost},
 	{"slow-syncs", linksAndDisks, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.Leader, n.slowSyncs) }},
 	{"gateway", signals, pausedGateway},
 	{"cold-start", signals, func(c *bench.Config, n network) {
@@ -76,12 +83,38 @@ func lostZone(c *bench.Config, n network) {
 	c.Load.Duration += after // the zone has much to catch up with
 }
 
+// frozen strikes the first node of a role.
+func frozen(role cluster.Role) func(*bench.Config, network) {
+	return func(c *bench.Config, n network) {
+		strike(c, 6*time.Second, func(context.Context) (string, error) { return n.File.WithRole(role)[0].Name, nil }, n.freeze)
+	}
+}
+
+// frozenHost strikes the first host of the pool's group.
+func frozenHost(c *bench.Config, n network) {
+	c.Split = "pool"
+	schedule(c, 6*time.Second, func(ctx context.Context, group int, over <-chan struct{}) error {
+		return harmUntil(ctx, over, fmt.Sprintf("host-%d-0", group), n.freeze)
+	})
+}
+
+// A harm befalls a node, until mend is called.
+type harm func(ctx context.Context, name string) (mend func(), err error)
+
 func (n network) starve(ctx context.Context, name string) (mend func(), err error) {
+	return n.stopOften(ctx, name, 95*time.Millisecond, 100*time.Millisecond)
+}
+
+func (n network) freeze(ctx context.Context, name string) (mend func(), err error) {
+	return n.stopOften(ctx, name, 60*time.Millisecond, 300*time.Millisecond)
+}
+
+func (n network) stopOften(ctx context.Context, name string, stopped, period time.Duration) (mend func(), err error) {
 	processes, err := n.Do(ctx, launch.Status, name)
 	if err != nil {
 		return nil, err
 	}
-	return testnet.Starve(processes[0].PID, 100*time.Millisecond), nil
+	return testnet.Freeze(processes[0].PID, stopped, period), nil
 }
 
 func (n network) slowSyncs(_ context.Context, name string) (mend func(), err error) {
@@ -91,20 +124,24 @@ func (n network) slowSyncs(_ context.Context, name string) (mend func(), err err
 }
 
 // strike harms whichever node has some role when the time has come.
-func strike(c *bench.Config, lasts time.Duration, find func(context.Context) (string, error), harm func(context.Context, string) (mend func(), err error)) {
+func strike(c *bench.Config, lasts time.Duration, find func(context.Context) (string, error), do harm) {
 	schedule(c, lasts, func(ctx context.Context, _ int, over <-chan struct{}) error {
 		victim, err := find(ctx)
 		if err != nil {
 			return err
 		}
-		mend, err := harm(ctx, victim)
-		if err != nil {
-			return err
-		}
-		<-over
-		mend()
-		return nil
+		return harmUntil(ctx, over, victim, do)
 	})
+}
+
+func harmUntil(ctx context.Context, over <-chan struct{}, victim string, do harm) error {
+	mend, err := do(ctx, victim)
+	if err != nil {
+		return err
+	}
+	<-over
+	mend()
+	return nil
 }
 
 func schedule(c *bench.Config, lasts time.Duration, fault bench.Fault) {
