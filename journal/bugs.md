@@ -548,6 +548,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [565](bug-565-what-two-runs-do-not-catch.md) | Two runs do not catch a release that is wrong everywhere, bad memory, or a wrong call or trace | open |
 | [566](bug-566-returning-forerunners-stalled-the-pool.md) | Forerunners that returned stalled the busiest pool | fixed |
 | [567](bug-567-a-stablecoin-passed-for-a-structure.md) | A stablecoin passed for a structure, so all its payments were hot | fixed |
+| [569](bug-569-an-idle-upload-spoiled-its-snapshot.md) | On an idle network, each upload made its snapshot useless for every earlier time | fixed |
 
 ## Earlier bugs
 

@@ -73,13 +73,10 @@ func (k *keeper) admit(ctx context.Context, g entry.Group, made Folder, origin s
 		if k.changing.Unlock(); err != nil {
 			return err
 		}
-	case made.IsUploaded(): // its objects have just been read, unlike the old one's
-		k.changing.Lock()
-		defer k.changing.Unlock()
-		if present := k.Root().Snapshot(g, old); present.IsUploaded() {
-			return errors.Join(present.copyUpload(made), made.Remove())
+	case made.IsUploaded():
+		if isStillThere, err := k.renewUpload(ctx, g, old, made); isStillThere || err != nil {
+			return errors.Join(err, made.Remove())
 		}
-		return made.Remove()
 	default:
 		return made.Remove()
 	}

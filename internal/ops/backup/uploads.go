@@ -284,6 +284,33 @@ func (k *keeper) inTurn(ctx context.Context, hosts []*peers.Member) []*peers.Mem
 	return hosts
 }
 
+// renewUpload takes a new upload at the position of a group's last snapshot, as an idle network gives. That snapshot stays if it is whole:
+// the new one has seen later blocks, so no recovery that ends before those could use it. Only a change of the series replaces it.
+func (k *keeper) renewUpload(ctx context.Context, g entry.Group, position uint64, made Folder) (isStillThere bool, _ error) {
+	k.changing.Lock()
+	present := k.Root().Snapshot(g, position)
+	isUploaded := present.IsUploaded()
+	old, unread := k.readUpload(present)
+	s, err := made.readUpload()
+	isOfSeries := unread == nil && old.Stack.Directory == s.Stack.Directory
+	if err == nil && isUploaded && !isOfSeries {
+		err = present.copyUpload(made)
+	}
+	k.changing.Unlock()
+	// The host has just read the layers that the two share.
+	if err != nil || !isOfSeries || !slices.ContainsFunc(old.Stack.Layers, func(l layers.Layer) bool { return !s.Stack.Has(l.ID) }) {
+		return true, err
+	}
+	from, err := old.Place.Open(ctx, k.Dialer())
+	if err == nil {
+		err = old.Stack.Read(ctx, from)(func(_, _ []byte) error { return nil })
+	}
+	if damage, isDamaged := errors.AsType[*layers.DamageError](err); isDamaged {
+		return false, k.setAsideAllWith(g, []uint64{damage.Layer})
+	}
+	return true, err
+}
+
 // askToUpload returns once a host has finished, failed or stalled.
 func (k *keeper) askToUpload(ctx context.Context, host *peers.Member, base upload.Snapshot) (*protocol.UploadProgress, error) {
 	request := &protocol.UploadRequest{ID: rand.Uint64(), BytesPerSecond: cmp.Or(k.BytesPerSecond, DefaultBytesPerSecond)}

@@ -328,3 +328,55 @@ func TestOneGroupIsVerifiedFromItsSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// While a network is idle, each upload has the same position, and has seen later blocks than the one before.
+func TestAnIdleNetworkGoesBackToItsFirstManifest(t *testing.T) {
+	if clocktest.Run(t, TestAnIdleNetworkGoesBackToItsFirstManifest) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b := newBackup(t, r)
+	r.Run(100)
+	r.Rest()
+	time.Sleep(8 * time.Second)
+	round(t, r, b, backup.Schedule{Upload: t.TempDir()})
+	first := manifestsOf(t, b)[0]
+	for range 2 {
+		time.Sleep(8 * time.Second)
+		round(t, r, b, backup.Schedule{})
+	}
+	if kept := manifestsOf(t, b); len(kept) != 3 || kept[2].Snapshots[0] != first.Snapshots[0] {
+		t.Fatalf("the manifests are %+v", kept)
+	}
+	loseNetwork(t, r)
+	result, err := recovery.Run(t.Context(), b, recovery.Options{Until: recovery.Target{Time: first.Time}})
+	if err != nil || len(result.Replayed) > 0 {
+		t.Fatalf("%+v, %v", result, err)
+	}
+	bringBack(t, r, b)
+}
+
+// Once its changes outweigh its first layer, an upload is whole, and its host reads none of the earlier layers.
+func TestAnIdleNetworksSnapshotIsReadThoughNoUploadBuildsOnIt(t *testing.T) {
+	if clocktest.Run(t, TestAnIdleNetworksSnapshotIsReadThoughNoUploadBuildsOnIt) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b, store := newBackup(t, r), t.TempDir()
+	round(t, r, b, backup.Schedule{Upload: store})
+	r.Run(1000)
+	r.Rest()
+	time.Sleep(8 * time.Second)
+	round(t, r, b, backup.Schedule{})
+	for _, path := range objectsOf(store, "0") {
+		data, err := os.ReadFile(path)
+		if data[0] ^= 1; err != nil || os.WriteFile(path, data, 0o644) != nil {
+			t.Fatal(err)
+		}
+	}
+	round(t, r, b, backup.Schedule{})
+	b.Network = r.Operator
+	if audit := expectVerified(t, b, 0); audit.Replayed > 0 {
+		t.Errorf("it did not go from a snapshot: %v", audit)
+	}
+}
