@@ -43,6 +43,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Two runs before a stored result](two-runs-at-hosts.md): one rule for hosts and history, and the ways of comparing that it replaced.
 - [Who signed it](signers.md): which senders a second machine must recover, and a refusal that the simulation found.
 - [A second reading of two runs](a-second-reading-of-two-runs.md): nine faults, and the tests that had become weaker.
+- [A reading of shared runs, spills, uploads and deadlines](a-reading-of-the-newest-code.md), and of the tests that changed with them.
 - [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.

@@ -182,9 +182,18 @@ func TestADearChainThatIsSentInAnOutageIsOnlyDelayed(t *testing.T) {
 	}
 }
 
-// The chain is about as long as can be kept, and the group returns before any of it has been parked.
+// The group returns before any of the chain has been parked.
+func TestAShortOutageGetsNoneOfADearChainRefusedThatHasRoomToSpare(t *testing.T) {
+	sendDearChainInShortOutage(t, 318)
+}
+
+// This chain is about as long as can be kept.
 func TestAShortOutageGetsNoneOfADearChainRefused(t *testing.T) {
 	known.Bug(t, 318).FailsWith("after an outage of 500ms")
+	sendDearChainInShortOutage(t, 370)
+}
+
+func sendDearChainInShortOutage(t *testing.T, length uint64) {
 	for _, outage := range []time.Duration{0, 500 * ms} {
 		t.Run(outage.String(), func(t *testing.T) {
 			n := startDear(t, 1)
@@ -193,7 +202,7 @@ func TestAShortOutageGetsNoneOfADearChainRefused(t *testing.T) {
 			n.down[0] = outage > 0
 			a := n.newAccount()
 			var all []*submission
-			for nonce := range uint64(370) {
+			for nonce := range length {
 				all = append(all, n.gateways[0].take(a.call(nonce, dearMint, nil)))
 			}
 			n.pass(outage)

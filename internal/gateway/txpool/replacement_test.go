@@ -10,11 +10,14 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 )
 
 // bidding returns a call of a new address in group 1.
-func (a account) bidding(nonce uint64, price int64) *evm.Tx {
-	to := addressIn(1, a.n.newName())
+func (a account) bidding(nonce uint64, price int64) *evm.Tx { return a.biddingIn(1, nonce, price) }
+
+func (a account) biddingIn(g entry.Group, nonce uint64, price int64) *evm.Tx {
+	to := addressIn(g, a.n.newName())
 	fields := &types.LegacyTx{Nonce: nonce, To: &to, Gas: 21_000, GasPrice: big.NewInt(price)}
 	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
 	return &evm.Tx{Message: evm.Message{From: a.address(), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
@@ -76,6 +79,24 @@ func TestAReplacedTransactionDoesNotRunThoughItsReplacementExpires(t *testing.T)
 	n.down[1] = false
 	n.isLeftEmpty()
 	old.isRefused(0, "replaced")
+}
+
+// The old one does not come back, though its own group is up.
+func TestADearerReplacementThatCannotRunLeavesItsNonceToAThird(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.newAccount()
+	for g.GroupOf(a.address()) != 0 {
+		a = n.newAccount()
+	}
+	g.take(a.into(0, 0)).runs(promptly)
+	n.down[1] = true
+	old := g.take(a.into(0, 2))
+	n.pass(200 * ms)
+	newer := g.take(a.bidding(2, 10))
+	old.isRefused(time.Second, "replaced")
+	g.take(a.into(0, 1)).runs(promptly)
+	g.take(a.biddingIn(0, 2, 11)).runs(2 * time.Second)
+	newer.isRefused(2 * time.Second)
 }
 
 func TestASavedTransactionIsNotReplaced(t *testing.T) {

@@ -150,7 +150,7 @@ func TestAnOfferAfterARestartIsNotProvedNewByTheOldOnesAttempt(t *testing.T) {
 			n := startWithHot(t, map[common.Address][]byte{nearPool: code})
 			n.forerunners[0].paused = true // so that a steady call is offered too
 			longestOf(n.load("client", 1000, 300*ms, nearPool, firstGateway))
-			g, tx := n.gateways[0], n.newAccount().call(0, nearPool, nil)
+			g, tx, steady := n.gateways[0], n.newAccount().call(0, nearPool, nil), n.lane.Counts.Steady
 			var again protocol.Offered
 			g.onOffer = func(o *protocol.Offered) { again = *o }
 			n.lane.holdAnswers[submissions] = true
@@ -163,6 +163,9 @@ func TestAnOfferAfterARestartIsNotProvedNewByTheOldOnesAttempt(t *testing.T) {
 			}
 			n.lane.holdAnswers[submissions] = false
 			first.isNew(true)
+			if isSteady := n.lane.Counts.Steady > steady; isSteady != (name == "steady") {
+				t.Error("the lane took it for the other kind")
+			}
 		})
 	}
 }

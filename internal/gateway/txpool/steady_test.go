@@ -137,23 +137,46 @@ func TestACallThatNeedsItsSendersSteadyApprovalIsNotVoid(t *testing.T) {
 	code := program.New().Append(counting()).Op(vm.CALLDATASIZE).Push(approve).Op(vm.JUMPI, vm.CALLER, vm.SLOAD).Push(spend).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
 	code.Append(make([]byte, approve-code.Size())).Op(vm.JUMPDEST).Push(1).Op(vm.CALLER, vm.SSTORE, vm.STOP)
 	code.Append(make([]byte, spend-code.Size())).Op(vm.JUMPDEST).Push(2).Op(vm.CALLER, vm.SSTORE)
-	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
-	stop := n.stream(ms, nearPool, []byte{1})
-	n.pass(300 * ms)
-	stop()
-	a, g, before := n.newAccount(), n.gateways[0], n.skipped()
-	both := []*submission{g.take(a.call(0, nearPool, []byte{1}))}
-	n.until("the approval is saved", promptly, func() bool { return len(both[0].attempts()) > 0 })
-	both = append(both, g.take(a.call(1, nearPool, nil)))
-	atMost(n, "the wait", longestOf(both), promptly)
-	if n.skipped() != before+1 || both[1].result.Outcome.Verdict != entry.Committed {
-		t.Fatalf("%d skipped the lane, and the second is %v", n.skipped()-before, both[1].result.Outcome.Verdict)
+	for name, isAtOnce := range map[string]bool{"at once": true, "once the approval is saved": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+			stop := n.stream(ms, nearPool, []byte{1})
+			n.pass(300 * ms)
+			stop()
+			a, g, before := n.newAccount(), n.gateways[0], n.skipped()
+			both := []*submission{g.take(a.call(0, nearPool, []byte{1}))}
+			n.until("the approval is saved", promptly, func() bool { return isAtOnce || len(both[0].attempts()) > 0 })
+			both = append(both, g.take(a.call(1, nearPool, nil)))
+			atMost(n, "the wait", longestOf(both), promptly)
+			if n.skipped() != before+1 || both[1].result.Outcome.Verdict != entry.Committed {
+				t.Fatalf("%d skipped the lane, and the second is %v", n.skipped()-before, both[1].result.Outcome.Verdict)
+			}
+			atMost(n, "voids", n.voids(), 0)
+			n.isLeftEmpty()
+		})
 	}
+}
+
+// Every tenth call has calldata, and reverts.
+func TestABusySendersSteadyCallsAreNotVoidAlthoughSomeRevert(t *testing.T) {
+	const done = 24
+	code := program.New().Append(counting()).Op(vm.CALLDATASIZE, vm.ISZERO).Push(done).Op(vm.JUMPI, vm.PUSH0, vm.PUSH0, vm.REVERT)
+	code.Append(make([]byte, done-code.Size())).Op(vm.JUMPDEST)
+	n := startWithHot(t, map[common.Address][]byte{nearPool: code.Bytes()})
+	a, nonce := n.newAccount(), uint64(0)
+	var last *submission
+	for range 400 {
+		for i := range 10 {
+			last = n.gateways[0].take(a.call(nonce, nearPool, make([]byte, max(1-i, 0))))
+			nonce++
+		}
+		n.pass(2 * ms)
+	}
+	last.runs(5 * time.Second)
 	atMost(n, "voids", n.voids(), 0)
 	n.isLeftEmpty()
 }
 
-// Every tenth call has calldata, and reverts.
 func TestALaneWhoseFinisherStallsPutsOnlySoMuchInTheLog(t *testing.T) {
 	n := startPredicting(t, setup{gateways: 2})
 	n.perGas = 0
