@@ -1,6 +1,6 @@
 // Package host is one replica of one group. It follows the log, runs the group's
 // entries, stores its own contracts' state, and tells others what it found.
-// One replica at a time runs all entries. The others take its results, and run only those that no settlement matches.
+// The replicas share the runs, and each takes the others' outcomes that match their settlements: see package sharing.
 // No result is stored, or told to anybody, unless two runs on different machines have given it.
 //
 // Package engine does all that. This package opens the store, brings it to where the log can continue it, compares it
