@@ -59,3 +59,30 @@ The oracle runs transactions ahead on many cores, and again in order if they rea
 core, which checked 19,000 a second: 13 minutes for the ten-minute run. `hot-pool` avoids that with a model of its pool's arithmetic, and
 eight such models would be absurd. Instead each protocol's transactions run ahead on a core of their own, each seeing what the ones before it
 wrote. Those values are only guesses, and are compared with the true state like any others. Now 6.5% run twice, and 8 cores check 49,000 a second.
+
+## What a transaction costs
+
+Averages over the first 20,000 transactions, at the default sizes. Keys are the slots, code, balances and nonces that a run
+reads or writes. The critical path is the share of the gas on the longest chain of dependencies, from runs of 4,000.
+
+| `--workload` | Gas | Keys | Of those, changed | Reverts | Critical path |
+|---|---|---|---|---|---|
+| `uniswap-v3` | 148,000 | 23 | 9.4 | 2.0% | 45% |
+| `order-books` | 126,000 | 19 | 9.6 | 0.9% | 31% |
+| `nft-drops` | 269,000 | 24 | 13.5 | 0.04% | 55% |
+| `vaults` | 123,000 | 26 | 7.6 | 0.6% | 52% |
+| `arbitrage-bots` | 107,000 | 17 | 3.3 | 0.9% | 18% |
+| `aave-v3` | 191,000 | 43 | 7.2 | 1.9% | 52% |
+| `exchange-safes` | 78,000 | 10 | 2.9 | none | 13% |
+| `entry-point` | 156,000 | 20 | 7.4 | none; 2% of payments fail inside a bundle | 100%: each bundle changes the EntryPoint's balance |
+| `market` | 81,000 | 11 | 4.2 | 0.9% | 8% |
+| `v3-pool` | 126,000 | 21 | 8.0 | 2.2% | 98% |
+| `one-market` | 139,000 | 21 | 9.4 | 1.5% | 26% |
+| `two-markets` | 141,000 | 21 | 9.3 | 1.4% | 12% |
+| `busy-sender` | 129,000 | 19 | 8.6 | 1.7% | 51% |
+| `balancer-v2` | 140,000 | 20 | 6.7 | 3.3% | 76% |
+| `seaport` | 192,000 | 26 | 7.9 | 2.5% | 50% |
+
+```
+go test ./lab/workload -run '^$' -bench BenchmarkProtocols -benchtime 20000x
+```
