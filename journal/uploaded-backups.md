@@ -27,6 +27,8 @@ mends what it finds. A layer of one piece thus costs double. That is why pieces 
 checks for forks are the old code. The whole copy stays for networks whose hosts can't reach the backup's disk, which every earlier command assumes.
 
 **It has no results,** so a restore uses it only once history has passed it. A copied snapshot can be used at once.
+Nor has it old state. The scenario `uploads` caught that in its third run: after a restore, a call at a block that was 8 s old was pruned, with a retention of 10 s.
+So a restore goes back to the newest snapshot that is older than the retention, and replays more. If the backup has none so old, old state begins at its oldest.
 
 **What may delete.** Only the command does, after a new snapshot of that group, and only in a directory whose random name is in its own folder.
 My first version swept before the upload. A store that was half copied would then have had its snapshots set aside, and the other half deleted, before anything replaced them.

@@ -18,7 +18,7 @@ import (
 	"weft.dev/weft/internal/platform/peers"
 )
 
-// uploads takes snapshots so often that a restored host has next to none of its past.
+// uploads takes snapshots more often than the retention, so the newest would not give a restored host all of its past.
 func uploads(s *stage) {
 	order := s.r.Perm(groups)
 	stop := s.keepBackingUp(backup.Schedule{Upload: filepath.Join(s.dir, "uploads"), Every: 2 * time.Second})

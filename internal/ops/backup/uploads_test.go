@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/hosttest"
+	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
@@ -93,6 +95,27 @@ func TestAGroupComesBackFromWhatDifferentReplicasUploaded(t *testing.T) {
 			_ = b.Keep(t.Context(), r.Operator, backup.Schedule{}) // it fails for that group, but fetches history
 			restoreGroup(t, r, b, 0)
 		})
+	}
+}
+
+func TestAHostRestoredFromUploadsHasTheStateOfTheRetention(t *testing.T) {
+	if clocktest.Run(t, TestAHostRestoredFromUploadsHasTheStateOfTheRetention) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, 5)
+	b, uploads := newBackup(t, r), t.TempDir()
+	for _, pause := range []time.Duration{0, 7 * time.Second, 0} {
+		r.Run(20)
+		round(t, r, b, backup.Schedule{Upload: uploads})
+		time.Sleep(pause)
+	}
+	disk := vfs.NewMem()
+	if _, err := restore.Group(t.Context(), b, 0, disk, "/host"); err != nil {
+		t.Fatal(err)
+	}
+	origin, err := store.OriginOf(disk, "/host/"+host.StateFolder)
+	if kept := manifestsOf(t, b); err != nil || uint64(origin.Oldest) != kept[1].Snapshots[0] {
+		t.Errorf("its old state begins at %d (%v), and the manifests are %+v", origin.Oldest, err, kept)
 	}
 }
 

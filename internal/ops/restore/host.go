@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 )
@@ -164,6 +165,9 @@ func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Gro
 	if err != nil {
 		return 0, err
 	}
+	if p.GoesOn {
+		positions = coveringRetention(ctx, p, l, g, positions)
+	}
 	var unlinked error
 	position, err := backup.LastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
 		snapshot := root.Snapshot(g, number)
@@ -206,6 +210,27 @@ func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Gro
 		return 0, err
 	}
 	return 0, errors.Join(s.Begin(ctx, p.Cluster, g, imported), s.Close())
+}
+
+// coveringRetention moves the snapshot to the front from which a host gets back the old state of the retention.
+// An uploaded one has no past, so that is the newest that is older than the retention, or else the oldest from which history leads on.
+func coveringRetention(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group, positions []uint64) []uint64 {
+	chosen := 0
+	for ; chosen+1 < len(positions); chosen++ {
+		snapshot := p.Root().Snapshot(g, positions[chosen])
+		_, gap := backup.CheckGroupFrom(p.Sealed, l, g, entry.Position(positions[chosen+1]))
+		if gap != nil || !snapshot.IsUploaded() {
+			break
+		}
+		origin, _, _ := p.Examine(ctx, snapshot, backup.Folder{}, nil) // whoever takes it out reports any trouble
+		if time.Since(time.Unix(int64(origin.Reached.Time)+1, 0)) > p.Cluster.Retention() {
+			break
+		}
+	}
+	if chosen == 0 {
+		return positions
+	}
+	return slices.Concat(positions[chosen:chosen+1], positions[:chosen], positions[chosen+1:])
 }
 
 // replay brings a store from its position to the end of history, and returns that.
