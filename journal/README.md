@@ -22,6 +22,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Bringing recovery, machines and imports together](merging-operations.md): eleven faults that no test of either line met.
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.
 - [Freezing version 1](freezing-version-1.md), so that formats may change and what was stored still opens.
+- [Version 4's formats](version-4-formats.md)
 - [Asking the operator](asking-the-operator.md), where a node can't tell an honest case from one that loses data.
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
@@ -38,13 +39,13 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Trade-offs built both ways](trade-offs.md) † In part: the lane and its leases.
 - [The EVM adapter](evm.md): making go-ethereum touch only what a contract can see.
 - [Straight-line programs](straight-line-programs.md) †, and the [compiled traces](compiled-traces.md) that replaced them.
-- [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md).
+- [The finisher as a dataflow executor](the-finisher.md): chains without predictions, replays after ordering, and inputs that come with the admission; [borrowing other nodes' entries](bug-373-finishers-borrow-entries.md). † In part: the replays.
 - [Two runs before a receipt](two-runs.md): who makes the second, what it costs, and a fallback that fed itself.
 - [Two runs before a stored result](two-runs-at-hosts.md): one rule for hosts and history, and the ways of comparing that it replaced.
 - [Who signed it](signers.md): which senders a second machine must recover, and a refusal that the simulation found.
 - [A second reading of two runs](a-second-reading-of-two-runs.md): nine faults, and the tests that had become weaker.
 - [A reading of shared runs, spills, uploads and deadlines](a-reading-of-the-newest-code.md), and of the tests that changed with them.
-- [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before.
+- [The cost of one run](the-cost-of-a-run.md), and [slices](slices.md): replaying only what depends on the run before. † The slices.
 - [Nodes on a crowded machine](crowded-machines.md): fewer cores for each, and a third pass over the CPU.
 - [The store](store.md): a host's state on disk, and reads of the past.
 - [The busy store](the-busy-store.md): spills beside `Apply`, tables that are written once, and cold reads.
@@ -69,7 +70,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.
 - [Workers that never wait, and repairs that follow readers](lane-workers.md): what was built of it, and why it gives twice the rate and not five times.
-- [The short path, and several loops](short-path.md): most calls on hot keys need no prediction, and the rest then fall apart by protocol.
+- [The short path, and several loops](short-path.md): most calls on hot keys need no prediction, and the rest then fall apart by protocol. † In part: [steady calls](steady-calls.md) replaced the short path.
 - [Predictions behind a backlog](predictions-behind-a-backlog.md): why workers threw away runs on a loose pool, and rehearsals, which gained nothing.
 - [The lane's waste](the-lanes-waste.md): the causes of its voids and needless predictions under load, and several lane nodes on paper.
 - [A gateway's attempt never waits for another node's](independent-attempts.md)
@@ -137,14 +138,15 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [What the fixes of version 2 cost](the-cost-of-version-2.md)
 - [Reads at the front door, and the whole after the rebuild](the-front-door.md), against the first release.
 - [The rebuilt main path on separate machines](first-run-of-the-new-path.md)
-- [Separate machines, with the lane's short path](runs-with-the-short-path.md): two collapses, and what limits `peak`.
+- [Separate machines, with the lane's short path](runs-with-the-short-path.md): two collapses, and what limits `peak`. †
 - [The last runs on separate machines](final-runs.md): the rates that hold, faults, a large state, and what stolen time is.
 - [The results of the faster design](results-of-the-faster-design.md), before its merge.
 - [Where the time goes](where-the-time-goes.md) at full size, beside the limits.
+- [Forerunners on separate machines](forerunners-on-separate-machines.md)
 - [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
-- [One replica of each group runs an entry](one-runner.md)
+- [One replica of each group runs an entry](one-runner.md) † Replicas now [share the runs](shared-runs.md).
 - [A group's replicas share its runs](shared-runs.md)
 - [Hosts' CPU](hosts-cpu.md): quiet groups, the busiest group, and a zone that returns; [hosts without settlements](hosts-without-settlements.md).
 - [The hosts' brake](the-hosts-brake.md): a rate, by the middle replica.

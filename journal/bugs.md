@@ -270,7 +270,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [263](bug-263-a-gateway-without-hosts-is-ready.md) | A gateway that was cut off from every host said that it was ready | fixed |
 | [264](bug-264-history-not-ready-until-it-seals.md) | History stayed not ready after the log was back | fixed |
 | [265](bug-265-access-lists.md) | `eth_createAccessList` listed precompiles, and missed what its own list made the call touch | fixed |
-| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back | fixed |
+| [266](bug-266-a-recovery-spliced-two-sides.md) | A recovery spliced the two sides of a log that had gone back. [A snapshot now needs a link](bug-266-a-snapshot-needs-a-link.md) | fixed |
 | [267](bug-267-lost-and-found.md) | A recovery took a disk's `lost+found` for a node | fixed |
 | [268](bug-268-a-poll-behind-a-pile.md) | A poll behind a pile of calls took its events too late | fixed |
 | [269](bug-269-damage-that-no-restore-needs.md) | Damage that no restore needs stopped a recovery | fixed |

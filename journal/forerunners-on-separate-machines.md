@@ -4,6 +4,16 @@
 One full machine pays for three forerunners, and so shows no gain from them. With 400 groups, three forerunners, three lanes, and the stablecoin's hosts on machines of their own: what rate does `peak` reach, which stage ends it, and what happens when the forerunners are gone?
 One machine can't hold 1,200 hosts at that rate, or offer it.
 
+The one machine's figures are from three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores with one lane, and every receipt right. The patch had forerunners, the rule of two runs, steady calls, several lanes and the brake, as they first came together.
+
+| | Without the patch | With it |
+|---|---|---|
+| `hot-pool`, saturated, tx/s | 27,517; 38,529; 39,216 | 34,129; 34,105; 32,360 |
+| `market` | 26,124; 28,049; 27,921 | 27,049; 25,613; 25,273 |
+| `peak` | 29,472; 26,849; 29,339 | 28,399; 29,630; 27,576 |
+| `hot-pool` at 2,000 tx/s: p50, ms | 12.9; 12.9; 12.9 | 15.9; 15.8; 16.1 |
+| The same: p99 | 25; 25; 26 | 32; 31; 32 |
+
 ## The machines
 `peak` on 400 groups of three, with 60,000 contracts and a million senders, fsync, TLS and history. 38 virtual machines with 304 cores, taken as they came, about 2 ms apart, and one more for the load:
 3 sequencers, 3 relays, 10 gateways, 3 lanes, 3 forerunners, a history node, 12 machines with 100 hosts each, and 3 with one host of the stablecoin's group each. We put those three there by hand, in the cluster file.

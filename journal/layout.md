@@ -16,3 +16,6 @@ one file, and stay: each is a subject of its own, with users in several layers. 
 
 **Renames** were made one word at a time: watermark for mark, hedged request for race, suspected for silent, ambiguous for doubt, flush interval
 for pace. "Suspect" had meant a node that is merely asked last, which is now "demoted".
+
+**Three packages passed 25 files again,** `model/entry` with 28, `history` with 27 and `lane/serial` with 26. Six small files joined others of the same subject, which makes the packages no smaller.
+The next split is `history`'s `Library` and `Runner`, which the backup's tools use too. It is no pure move, since the rest of `history` uses their private parts.

@@ -57,3 +57,18 @@ A comparison with the old pages found these, which still hold and which a user n
 Shortening broke sentences mostly by dropping a condition, as with the exit status. Reading the new page did not show that, but running it beside the old page did.
 Names survived well: a script looked up the manual's metrics, alerts, flags and quoted messages in the source and on a running network, and found none that was wrong.
 The old manual had no procedure for a disk either. Its authors knew that there was nothing to do, and a newcomer does not.
+
+## After forerunners
+
+The manual had grown to 45,216 words by `wc -w`, and is now near 43,000. Most of the cut was what something else already says:
+
+| Cut | Where it is |
+|---|---|
+| The tables of packages, and of admission's rules by file | The links in the architecture's steps, and package comments |
+| Thirteen rows of metrics | Each metric's own description |
+| The commands of `cluster.sh` | Its usage |
+| Each workload's gas, keys and critical path | [The workloads' page](real-workloads.md#what-a-transaction-costs) here |
+| Remarks on earlier releases, on eight pages | One table in `docs/upgrades.md` |
+
+Following a swap with the old architecture page alone failed in four places. The picture had no forerunners. Of the steps, only a check of signatures and the hosts' sharing led anywhere, and the rest had to be matched with a table at the page's end.
+The relay's part and the host's store were in neither. And the way ended at the hosts, without history. The page also sent every hot swap to the lane, though most skip it.
