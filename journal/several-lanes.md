@@ -88,7 +88,8 @@ Profiles of three lanes on 400 groups, at 45,000 to 60,000 tx/s. Each took about
 Over half of the hearing was the wait for memory. Finding 32 buckets first, and then loading them in a tight loop, took `BenchmarkHear` from 1.61 to 1.68 µs down to 1.26 to 1.31, on shared cores.
 
 In [the runs at 24,000 tx/s](steady-calls.md#a-fallback-that-fed-itself), three lanes together took 171, 142 and 141 µs before, and 135, 136 and 109 after. The busiest took 72, 60 and 51, and then 55, 55 and 89: in that last run the load was not evenly divided.
-**So the goal of 30 µs is still missed, and at that rate so is the one of 0.5% void.** No single part is large enough. The batches grow with the rate, so 100,000 tx/s may come nearer.
+**So the goal of 30 µs is still missed, and at that rate so is the one of 0.5% void.** No single part is large enough.
+The batches grow with the rate. On 400 groups the busiest lane then took 89, 57, 47 and 43 µs at 15,000, 30,000, 45,000 and 60,000 tx/s, and 0.39 to 0.54% were void.
 
 ## Not done
 - Families are selectors, so one busy function can't be split.

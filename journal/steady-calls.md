@@ -88,11 +88,27 @@ These changes were measured together, and with [telling all lanes what is loose]
 | p50, ms | 87, 39, 41 | 41, 40, 35 |
 | p99, ms | 1,037, 354, 123 | 131, 616, 274 |
 
-On 6 new networks at 4,000 tx/s, 21 to 23% went through the lane. So [the slot that stayed hot](hot-keys.md) did not recur.
+On 12 new networks at 4,000 tx/s, 21 to 23% went through the lane. So [the slot that stayed hot](hot-keys.md) did not recur.
+
+## Pacing, on real processes
+Three alternating runs on 32 quiet cores, with 4 gateways and one lane. The window allows for two of the log's round trips, and a flood makes those longer. So we also tried [counting each only up to 15 ms](patches/a-bounded-allowance.patch).
+
+| | As it is | With that bound |
+|---|---|---|
+| `swaps`, saturated, tx/s | 26,700; 28,500; 27,500 | 27,600; 27,100; 28,900 |
+| `hot-pool`, saturated | 32,600; 38,300; 34,900 | 37,000; 36,100; 37,400 |
+| `--attack overload` at 35,000 a second: the pool's rate | 22,400; 28,500; 24,600 | 24,300; 25,000; 27,700 |
+| The same: p50 from position to outcome, ms | 76; 63; 52 | 47; 45; 48 |
+| The same: others' worst p99 | 301; 250; 217 | 246; 219; 233 |
+
+The window is not what bounds a pool here: with `swaps`, entries wait about 50 ms in the log, and the machine is nearly full. The bound shortens that wait under a flood, and gains others nothing clear. It could hold a pool back on slower machines, so it was left out.
+
+**A flood can now fill a small machine.** On 20 shared cores, others of the *same client* waited 3.7 s in a flood of 30,000 a second, and 0.35 s with the last release, in one run each. Its lane carried only half as many swaps, and so left cores free.
 
 ## When forerunners die
 The calls in flight then form a chain between gateways. Their writers' nodes are alive, so each finisher waited 500 ms for settlements that came one link at a time. One that had counted on forerunners now borrows its writers without that allowance.
 At 9,000 tx/s on shared cores, p99 in the next second fell from 546, 385 and 427 ms to 270, 326 and 193. Their return was [bug 566](bug-566-returning-forerunners-stalled-the-pool.md).
+With both mended, all three were killed for 3 s at 16,000 tx/s, on quiet cores. In six runs no second had under 15,600 receipts, p99 was 64 to 189 ms, and 0.32 to 0.45% were void.
 
 ## What was idle
 | Mechanism | Use | |
@@ -113,6 +129,7 @@ On 400 groups a gateway took 560 to 590 µs for each transaction, and 26 KB. The
 | The final run | 4% | To reuse the prediction would let a wrong one put its node in quarantine |
 
 ## Not done
+- On 400 groups, 20 to 24% went through lanes up to 60,000 tx/s, but 37% at 75,000, which is past the ceiling. Few runs were asked of other nodes, so forerunners were not the cause. We suspect senders whose earlier nonces wait at a brake, and so seem far ahead.
 - Two voids in five are swaps that are predicted to fail at their limits, and then succeed. No run shows the keys that they would need.
 - An overloaded contract's steady calls are first come, first served only at each gateway.
 - The rest of bug 371 stays: a client whose calls follow a busy contract's values can keep that contract's writers in the lane.
