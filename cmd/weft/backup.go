@@ -137,7 +137,11 @@ func listBackupCommand() *cobra.Command {
 				fmt.Fprintln(cmd.OutOrStdout(), `It has no manifest. "weft backup" writes those with --upload or --keep, in each round of all groups.`)
 			}
 			for _, m := range kept {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s  position %d  block %d  %d groups\n", m.Time.UTC().Format(time.RFC3339), m.Position, m.Block, len(m.Snapshots))
+				content := fmt.Sprint(len(m.Snapshots), " groups")
+				if lacking := b.Lacking(m); lacking != nil {
+					content = fmt.Sprintf("NOT WHOLE: it has lost the snapshots of the groups %v", lacking)
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s  position %d  block %d  %s\n", m.Time.UTC().Format(time.RFC3339), m.Position, m.Block, content)
 			}
 			return err
 		},

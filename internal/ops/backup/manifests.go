@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -57,6 +58,16 @@ func (b *Backup) Manifests(id Identity) (kept []Manifest, _ error) {
 	return kept, err
 }
 
+// Lacking returns the groups whose snapshots a manifest names, and which have since been set aside or lost.
+func (b *Backup) Lacking(m Manifest) (groups []entry.Group) {
+	for _, g := range slices.Sorted(maps.Keys(m.Snapshots)) {
+		if !b.Root().Numbered(GroupPrefix(g), m.Snapshots[g]).Exists() {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
 // KeptLedger returns that of the last manifest up to a block, or else that of the genesis.
 func (b *Backup) KeptLedger(id Identity, block uint64) *ledger.Ledger {
 	kept, _ := b.Manifests(id) // without those, the nonces are reported as missing
@@ -72,14 +83,18 @@ func (b *Backup) KeptLedger(id Identity, block uint64) *ledger.Ledger {
 }
 
 // expireManifests removes all but those that a recovery to a time within Schedule.Keep may need, and returns those.
+// One that lacks a snapshot takes the place of no earlier one.
 func (k *keeper) expireManifests() ([]Manifest, error) {
 	kept, err := k.Manifests(k.id)
 	blocks, unlisted := k.Root().Numbers(manifestPrefix)
 	if err := errors.Join(err, unlisted); err != nil || k.Schedule.Keep == 0 { // then the policy may merely be lost
 		return kept, err
 	}
-	for len(kept) > 1 && time.Since(kept[1].Time) >= k.Schedule.Keep {
-		kept = kept[1:]
+	for i, m := range slices.Backward(kept) {
+		if time.Since(m.Time) >= k.Schedule.Keep && k.Lacking(m) == nil {
+			kept = kept[i:]
+			break
+		}
 	}
 	for _, block := range blocks {
 		if !slices.ContainsFunc(kept, func(m Manifest) bool { return m.Block == block }) {

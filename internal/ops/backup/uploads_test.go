@@ -403,3 +403,33 @@ func TestAnIdleNetworksSnapshotIsReadThoughNoUploadBuildsOnIt(t *testing.T) {
 		t.Errorf("it did not go from a snapshot: %v", audit)
 	}
 }
+
+// Bug 568.
+func TestABackupThatHasLostASnapshotReplacesNoWholeOne(t *testing.T) {
+	if clocktest.Run(t, TestABackupThatHasLostASnapshotReplacesNoWholeOne) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+	b, schedule := newBackup(t, r), backup.Schedule{Upload: t.TempDir(), Keep: 8 * time.Second}
+	next := func(after time.Duration) []backup.Manifest {
+		time.Sleep(after)
+		round(t, r, b, schedule)
+		return manifestsOf(t, b)
+	}
+	r.Run(50)
+	next(0)
+	r.Run(50)
+	early := next(0)
+	r.Run(50)
+	r.Rest()
+	if err := b.Root().SetAside(1, early[1].Snapshots[1], backup.LostPrefix); err != nil {
+		t.Fatal(err)
+	}
+	kept := next(schedule.Keep)
+	if len(kept) != 3 || kept[0].Block != early[0].Block || b.Lacking(kept[0]) != nil || !slices.Equal(b.Lacking(kept[1]), []entry.Group{1}) {
+		t.Fatalf("of %+v, it keeps %+v", early, kept)
+	}
+	if last := next(schedule.Keep); len(last) != 2 || last[0].Block != kept[2].Block {
+		t.Errorf("of %+v, it keeps %+v", kept, last)
+	}
+}
