@@ -18,9 +18,3 @@ Three alternating runs of `scripts/versus.sh saturated light`, on 32 quiet cores
 | A slow group causes no stop-and-go | Met on the scripted network, and not on real processes |
 | Replicas that share the runs; results out of Pebble | Not begun |
 
-## A machine that freezes
-
-- `detector.Meter` also counts the time lost in freezes, so a leader or lane frozen 60 ms in 300 is replaced within 2 s. No message changed. `Sample.HasRole`: only a role's holder can relapse. journal/a-machine-that-freezes.md; scenario `freezes`.
-- Changed tests: detector's `TestAWellMachineIsNeverSlow` (60 ms in 100 is now slow), its helper `stopping`, `TestANodeThatIsSlowOnlyAtWork...` (has the role); txpool's `TestALaneStaysIfItOnlySharesItsCore...` (30 ms in 50, and 60 in 100 for all).
-- Left: run `freezes` and `sick` on quiet cores (on crowded ones the older probe makes well nodes seem slow); measure at a high rate.
-

@@ -34,6 +34,7 @@ On the fake clock, with three drops of 200 mints a second each, three gateways a
 | A lane hears no host | 904 ms | 22 ms | 1 to 5 |
 
 The scenario `shared-lanes` passed on four cores, with a longest wait of 1.3 s. An earlier run, on cores that other tests used too, broke L3 with waits of 3.3 s that had begun before the first fault, and S8 once.
+With only the leavings of four cores it broke S4, E5 and L5, which is [bug 302](bug-302-waits-on-too-few-cores.md). The network answered about 100 sends a second and got 300 to 600, from before the first fault. Once the load had stopped it answered up to 570 a second, and was still doing so when the check gave up. Sends of the first second were among those left. One that I followed had run by then; why it waited for three minutes was not traced.
 
 ### `peak` on one machine
 32 cores, with 8 groups, 2 gateways, 2 forerunners and 2 ms for each round trip. A cold start, then 8 s at each rate, with every receipt checked: none was wrong or failed. The short path was still in, so over half of the load went through lanes.

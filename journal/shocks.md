@@ -16,6 +16,22 @@
 | A gateway pauses for 3 s | Only its calls and their later nonces wait; p99 is back after 1 s | First | A bystander's p99 was 51 ms. The backlog took 2.5 s | The first half |
 | A cold start | p99 150 ms in the first second, and 100 after | Second | 176, and then 38 at most | The second half |
 
+## With forerunners
+The network now has three forerunners, and the shocks include a node that is frozen for 60 ms in every 300, for 6 s. Nothing failed, and every receipt was right.
+
+### On a crowded machine
+These are single runs with two groups, on 20 cores that a full CI run had first claim to. The ceiling was 8,600 tx/s when it was measured, and moved with the other work. p99 was often over 100 ms without any shock, so only large effects show.
+
+| Shock | Measured | Met |
+|---|---|---|
+| 17,200 tx/s for 20 s, with resends | 9,300 to 14,000 in each second, and 12,800 in all; a bystander's p50 377 ms, p99 694 | No, for the bystander |
+| The pool's group pauses for 10 s | Others' p99 33 to 84 ms in the pause, and **384 to 1,321 while it drains;** none refused; gone in 11 s, after the load had stopped | No, for the drain |
+| The leader's zone is cut off, at 4,200 tx/s | The longest wait was 711 ms; p99 538 and then 62 ms. When it returned, 351, 134 and then 73 | Yes |
+| The leader is frozen | p99 249 and 175 ms, then 125 to 193; 158 to 303 afterwards | Can't be told |
+| The lane is | 138 and 178, then 77 to 86; 57 to 98 afterwards | It seems so |
+| A forerunner is | 97 to 122, then 410 and 399; 93 to 280 afterwards | Can't be told |
+| A cold start | p99 214 ms in the first second | No |
+
 ## An overload with resends
 On four shared cores, 15,000 tx/s were offered with a time-out of 3 s. The network carried about 10,400 a second until the median wait passed that, and 7,400 from then on.
 Gateways then answered 15,000 calls a second with "unknown". Runs for each receipt stayed the same, hosts were asked for nothing, and under 2,000 jobs waited for a nonce. So nothing feeds itself.
