@@ -28,9 +28,20 @@ Every replica follows the log, and has each entry with its settlement. Package `
 `lab/hoststage` plays a recorded log to the busiest group's three replicas, as processes, through a real relay. It asks for witnesses of the keys that every other entry writes.
 
 ```sh
-scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 6000 --rate 25000 --duration 30s
+scripts/record-log.sh peak.log --workload peak --senders 1000000 --contracts 6000 --rate 24000 --duration 25s
 go run ./lab/hoststage -cores "8-15 16-23 24-31" -rate 130000 peak.log
 ```
+
+**A quiet machine** with 32 cores, eight for each replica, a million senders and 442,000 timed entries. "Before" is `612f6442`, on another such machine and a log of 514,000, so the two did not alternate.
+
+| Three runs each | Before, flat out | After, flat out | After, 130,000 offered |
+|---|---|---|---|
+| Entries a second | 50,700; 54,200; 46,300 | 125,200; 124,600; 90,600 | 118,800; 122,100; 95,900 |
+| The busiest replica's µs | 63; 67; 67 | 41; 42; 45 | 43; 40; 43 |
+| Its receiving loop's µs; storing loop's | up to 8.4; 11.8 | up to 2.0; 4.3 | up to 2.1; 4.3 |
+| The longest lag, ms | 911; 1,638; 1,336 | 211; 215; 1,470 | 421; 338; 1,225 |
+
+**So the aim of 130,000 a second at 40 µs is narrowly missed.** The rates include the last entries' lag, in runs of under 5 s. In the third pair the middle replica once lagged by over a second, which we did not trace.
 
 **A crowded machine,** 20 shared cores, with a log of 100,000 senders of which 142,000 entries are timed, flat out. Three alternating runs of under 2 s, but for one that stalled. "Before" is `612f6442`, so "after" also has the store's spills beside its loop.
 

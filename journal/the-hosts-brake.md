@@ -98,4 +98,4 @@ At 9,000, on a machine that was overloaded even without the fault, one run carri
 - A held transaction is run twice at its gateway.
 - Shares are equal within a shard. A client that uses more gateways gets more.
 - A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.
-- The scenario `slow-hosts` has too little load to bring the brake on.
+- The scenario `slow-hosts` has too little load to bring the brake on. With shared runs it passed its one run on six cores of its own. On four cores of a swamped machine it broke L2 and L5 in both of two runs, one of them with the hosts' turns a second apart. We did not run the earlier build there.
