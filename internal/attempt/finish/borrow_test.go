@@ -7,6 +7,7 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/sequencer/feed"
+	"weft.dev/weft/lab/known"
 )
 
 // fallBehind has a node place a chain, none of which it finishes within that time.
@@ -146,5 +147,18 @@ func TestCodeThatIsNotAtHandIsFetched(t *testing.T) {
 	d.pass(2 * roundTrips)
 	if d.logs(chain[9], 10); d.Counts.FromHosts > 0 {
 		t.Errorf("%+v", d.Counts)
+	}
+}
+
+func TestAChainThatRelaysHavePrunedEndsInAFewRoundTrips(t *testing.T) {
+	known.Bug(t, 570).FailsWith("links have ended")
+	const links = 1000
+	n := start(t, 1, 2)
+	n.relaysErr, n.onDisk = errPruned, entry.Forever
+	n.nodes[0].placeAndPause(0)
+	reader := n.nodes[1]
+	reader.callUnpredicted(links)
+	if n.pass(100*time.Millisecond + 20*roundTrips); len(reader.ended) < links {
+		t.Errorf("only %d of %d links have ended", len(reader.ended), links)
 	}
 }
