@@ -41,7 +41,7 @@ var planted = []struct {
 	{"a void entry passes on its witness", ": P", edits{{"sequencer/feed/outputs.go", "case e.Claims[i].Writer == 0:", "case true:"}}},
 	{"a borrowed entry is run on its witnesses", ": P", edits{{finisher + "borrow.go", "writer != 0 {", "false {"}}},
 	{"an admission's inputs are passed over", ": P", edits{{finisher + "worker.go", "w.inputs[i] = value", "_, _ = i, value"}}},
-	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case isFinal:", "case true:"}}},
+	{"an input that is not to be had is taken from its witness", ": P", edits{{finisher + "worker.go", "case isFinal:", "case true || isFinal:"}}},
 	{"the sender's previous verdict is not compared", "has computed nothing wrongly", edits{{finisher + "worker.go", "a.early.Doomed == on.Doomed && ", ""}}},
 	{"a forerunner takes a witness for an input that it lacks", "forerunner", edits{{aheadCore + "graph.go", "in.writer >= n.position {\n\t\t\treturn false", "in.writer >= n.position {\n\t\t\tn.job.inputs = nil\n\t\t\treturn true"}}},
 	{"a forerunner passes over the sender's previous verdict", "forerunner", edits{{aheadCore + "worker.go", "j.work.Doomed = told.verdict == entry.Void; ", ""}}},
