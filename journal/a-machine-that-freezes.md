@@ -50,7 +50,7 @@ That hand-over was not traced. [Crowded cores caused some before](one-table-of-h
 - A node that gets two fifths of a core in turns of 40 ms was borne before [on purpose](bug-244-a-lane-that-keeps-stopping.md#the-meter-and-a-lane-that-shares-its-core), and now counts as slow: it is worse than one that stops for 60 ms in 300. The test of a lane that shares its core now has stops of 30 ms, and stops of 60 ms of all nodes alike. A quota of CPU time does that to a container. If only the work of leading exhausts the quota, the lead goes round until each sequencer has relapsed, and then a few times in 30 s (reckoned).
 - Freezes that are shorter than about 45 ms, or that take less than about a seventh of the time, change nothing.
 - [The shocks](shocks.md#with-forerunners) have the only runs at a higher rate.
-- **On crowded cores the probe misleads, as it did before.** With a load average of 140 to 200 on 32 cores, `sick` failed without this change (one run of one) and with it (two of two, and once with the first definition): a leader that was starved in short turns kept the lead for over 5 s. In one run the meters were logged. Sequencers that nobody harmed swung between 5 and 100 ms, all of it from the median, while their time lost in freezes was nearly always 0. So most followers seldom seemed quick at once.
+- **On crowded cores the probe misleads, as it did before.** With a load average of 140 to 200 on 32 cores, `sick` failed without this change (one run of one) and with it (two of two, and once with the first definition): a leader that was starved in short turns kept the lead for over 5 s. In one run the meters were logged. Sequencers that nobody harmed swung between 5 and 100 ms, all of it from the median, while their time lost in freezes was nearly always 0. So most followers seldom seemed quick at once. With forerunners `sick` failed its one run on such cores in the same way: a lane and a leader that were starved in turns of 20 ms kept their roles, and a send waited 6.6 s beside a starved leader. The meters were not logged.
 - `freezes` passed once, with the first definition. In its one run with the last, on that crowded machine, the frozen lane node had the lane at one look of about twenty. That was not traced. With forerunners it passed its one run, on a machine as crowded.
 
 ## Tests

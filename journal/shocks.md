@@ -19,6 +19,23 @@
 ## With forerunners
 The network now has three forerunners, and the shocks include a node that is frozen for 60 ms in every 300, for 6 s. Nothing failed, and every receipt was right.
 
+### On a quiet machine
+Single runs on 32 cores, with eight groups. **The load was lighter than was meant.** `lab/shocks` found a ceiling of 18,200 tx/s, from ten seconds with a cold start, and so offered 12,700. But the overload then carried 25,400, of which that is only half. The zone's run had 8,500 tx/s, and its ceiling was not measured.
+
+| Shock | Target | Measured | Met |
+|---|---|---|---|
+| 36,400 tx/s for 20 s, with resends after 5 s | 90% of the ceiling in every second; others' p99 250 ms | 20,400 in the worst second after the first, which is 80% of that run's average; a bystander's p99 392 ms | No |
+| The pool's group pauses for 10 s | Others' p99 150 ms; nothing refused; gone in 20 s | 48 ms at most in the pause, and **314 to 630 while it drains;** none refused; gone in 8.5 s, just after the load had stopped | All but the drain's p99 |
+| The leader's zone is cut off, and returns | No wait over 1 s; p99 100 ms within 3 s | The longest wait was 533 ms. p99 was 457 for one second at the cut, and 227 at the return | Yes |
+| The leader is frozen | As without it, within 2 s | p99 105 and 88 ms, then 45 to 55, against 55 to 64 before | Yes |
+| The lane is | Likewise | 96 and 113, then 48 to 57 | Yes |
+| A forerunner is | Likewise | 49 to 57 throughout | Yes |
+| A cold start | p99 150 ms in the first second | 365 ms, and then 88 at most | No |
+
+A frozen relay or host was not run. None of the misses has been mended.
+
+The drain is the worst. It goes at 24,500 tx/s, which fills the machine, so others wait as in an overload. The window of steady calls looks only at their own wait in the log. [Pacing](#pacing-a-backlogs-release) is the next thing to try, on that window.
+
 ### On a crowded machine
 These are single runs with two groups, on 20 cores that a full CI run had first claim to. The ceiling was 8,600 tx/s when it was measured, and moved with the other work. p99 was often over 100 ms without any shock, so only large effects show.
 
