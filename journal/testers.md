@@ -140,18 +140,19 @@ Leads:
 
 ## On `8d4c7753`: shared runs, deadlines and uploads
 
-One tester worked for half an hour, on four cores that other tests had too. So it could judge answers, but no wait. It found no wrong answer and no loss.
+One tester worked for half an hour, on four cores that other tests had too. So it could judge answers, but no wait. It found one wrong answer, in a list, and no loss.
 
 | Part | Found | Held |
 |---|---|---|
 | Kills, pauses and wipes of up to seven nodes at once, under `weft bench` | | `hot-pool` (27,077 receipts, 11 faults) and `peak` (31,442, 10), with three lanes and three forerunners, while `weft balance --by load` ran. `steady` among 50 million senders on plain `weft dev` (26,845, 9). All receipts matched, and `weft verify` found nothing |
-| Heavy calls in one group | | 2,254 calls changed 684,777 slots, amid 14 faults of its hosts, moves of a contract, and uploads. `weft verify` passed, whole and with `--group`. No metric says whether a spill was written as tables |
+| Heavy calls in one group | | 2,254 calls changed 684,777 slots, amid 14 faults of its hosts, two orders to move a contract, and an upload. `weft verify` passed, whole and with `--group`. No metric says whether a spill was written as tables |
 | Wrong runs | | The seven cases of `TestPlantedWrongRuns` |
 | Expired entries | | Three with authorizations, a creation, one with an access list and one from a delegated sender. Receipts, call traces, status, nonces and code stayed the same after a restart, the retention, a group's replay and a recovery from history |
 | Rivals | | 4,384 for 1,482 nonces, at three gateways, while nodes were killed and paused. One ran for 1,360 nonces. For the other 122 none did, and each had a rival with a deadline or a refusal that may be repeated. None that was refused ran, and each of those told "(final)" was sent again in vain |
 | Bad input | | 26 calls of `weft_status` and `weft_hotKeys`, 14 conditions, and 6 values of `--until` |
 | Uploads | [568](bug-568-a-backup-without-its-snapshots.md) | The command was killed three times and hosts six, with an object damaged and one deleted. Four recoveries to a time or position passed `weft verify`: with a lost and a cut object, with damage beyond the parity, to before the oldest manifest, and two of them repeated with another end |
 | The scenarios `pairs`, `storm` and `shared-lanes`, with seed 91001 | [570](bug-570-a-chain-that-relays-have-pruned.md) | **All three failed:** the network fell behind, and calls were still open at the end. Only `storm` was traced, and only in part. Every receipt and value that was compared was right |
+| Scenarios with that seed, at a quarter of their load | [571](bug-571-an-expired-call-was-not-listed.md), in `deadlines` | `forerunners`, `uploads` and `pairs` passed, with 28 faults and 16,925 receipts. `shared-lanes` stopped, since its lanes did not share so few calls |
 
 In `storm` the judge also called a pending nonce wrong (R2). It was right: that transaction had been saved, and ran only after the last block that the judge had fetched.
 

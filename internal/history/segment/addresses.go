@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -43,7 +44,22 @@ func (r *Record) Has(relation protocol.Relation, address common.Address) bool {
 	case relation == protocol.MayCreate:
 		return slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Address == address && r.mayCreate(&c) })
 	}
+	if to := r.expiredRecipient(); to != nil && *to == address {
+		return true
+	}
 	return r.Entry.Sender == address || slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Address == address })
+}
+
+// expiredRecipient returns nil unless the record is a call that has expired. Only such a call need not claim a key of its recipient.
+func (r *Record) expiredRecipient() *common.Address {
+	if !r.Entry.Expired {
+		return nil
+	}
+	var tx types.Transaction
+	if tx.UnmarshalBinary(r.Entry.Raw) != nil {
+		return nil
+	}
+	return tx.To()
 }
 
 func (r *Record) mayCreate(c *entry.Claim) bool {
@@ -69,6 +85,9 @@ func (r *Record) claimTerms(post func(Term)) {
 	}
 	for i := range r.Logs {
 		isNew(&r.Logs[i].Address)
+	}
+	if to := r.expiredRecipient(); to != nil && isNew(to) {
+		post(claimed(*to))
 	}
 	for i := range r.Entry.Claims {
 		c := &r.Entry.Claims[i]

@@ -151,7 +151,7 @@ var FindActivity = rpc.Define[FindActivityRequest, FindActivityReply](148, "Find
 type Relation uint8
 
 const (
-	// Touches means that the address sent the transaction, or that the transaction claimed one of the address's keys.
+	// Touches means that the address sent the transaction or was its recipient, or that the transaction claimed one of its keys.
 	// So it holds for every account in the transaction's calls but the precompiles, and for accounts that were only looked at, if only in the prediction.
 	Touches Relation = iota
 	// MovesTokens means that IsTransferOf holds for one of its logs.
