@@ -186,7 +186,6 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [CI failed twice, each time in one test of 275](ci-that-passes-every-time.md)
 - [The faster design](the-faster-design.md), and [merging the laboratory and the manual](merging-the-laboratory.md).
 - [Its merge](the-merge.md): what was decided and found.
-- [Forerunners, lanes and the brake](forerunners-under-way.md), which are under way: how to go on.
 - [The merge's tests, read a second time](the-merges-tests.md): three that were weaker, and the old reproducers.
 - [Trying to break the merged tree](breaking-the-merge.md): upgrades, recoveries and resends on real processes.
 - [Trying to break the fixes that followed it](breaking-the-later-fixes.md): imports, long reverts, streams and the one stop.

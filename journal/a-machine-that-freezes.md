@@ -57,7 +57,4 @@ That hand-over was not traced. [Crowded cores caused some before](one-table-of-h
 `TestALeaderThatKeepsFreezingHandsOverOnce`, `TestFreezesChangeNoLeaderIfThatWouldNotHelp` and `TestEarlierFreezesOfAllDelayNoHandOver` run sequencers on the fake clock, where only their meters freeze. The scenario `freezes` stops real processes.
 It and `sick` have yet to be timed on quiet cores.
 
-Tests that changed with the definition: the detector's `TestAWellMachineIsNeverSlow` and its function `stopping` (60 ms in 100 is now slow), `TestANodeThatIsSlowOnlyAtWork…` (the node now has the role),
-and the pool's `TestALaneStaysIfItOnlySharesItsCore…` (30 ms in 50, and 60 in 100 for all).
-
 Three tests changed with the meter. In `TestAWellMachineIsNeverSlow`, stops of 60 ms in 100 are now slow. The node of `TestANodeThatIsSlowOnlyAtWork...` has the role. `TestALaneStaysIfItOnlySharesItsCore...` is under Limits.

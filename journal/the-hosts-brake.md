@@ -81,6 +81,8 @@ In the simulation, only `TestGatewaysBrakeForSlowHosts` reaches it.
 - **Holding all that the group has to run.** First transactions whose only tie to it was their sender's account waited behind its load, and the others' worst second had a p99 of 8.3 s. A flow of their own gave 2.0 and 2.2 s, since the rate itself is small at times.
   They are now held only while they are most of the group's backlog.
 
+Before shared runs, the aim that a slow group causes no stop-and-go was met on the scripted network, and not on real processes.
+
 ## With shared runs
 Replicas now [share the runs](shared-runs.md), so nobody yields a role. Four more causes of stalls went:
 - **A host copies no peer that lags itself,** and none that is less than half a second ahead. A peer 200 results ahead had been enough.
