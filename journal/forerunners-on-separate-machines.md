@@ -60,3 +60,6 @@ Other machines, laid out alike. All 4.7 million receipts were right.
 - **At 75,000 the forerunners fell behind, with five of their eight cores idle.** Their mean lag went from 6 ms to 22. Swaps then went to a lane, and 2.8% of all attempts were void. The brake came on too; three machines that hold the same hundred groups lost 24 to 58% of their time.
 
 **The fallback no longer feeds itself.** With all forerunners killed as before, three seconds had a p99 of 640 to 1,010 ms. Then 25,000 tx/s went on at 74 to 165 ms, their return cost nothing, and nothing was refused.
+
+## Ten minutes, and the other loads
+The question: does a rate that lasts 15 s also last ten minutes, does `weft balance --by load` find the stablecoin's hosts their own machines, and what do `hot-pool` and `market` reach?
