@@ -172,8 +172,8 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	r.turns = newTurns()
 	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
-	if standalone {
-		r.recent.reached = func(p protocol.Proof) { env.Network.Reach(p) }
+	if r.recent.reached = env.Network.Stamp; standalone {
+		r.recent.reached = env.Network.Reach
 	}
 	own, _ := env.Roster()
 	if r.doubtsList.Store(standalone && own.Version == 0 && len(env.Network.History()) == 0); !r.doubtsList.Load() {
