@@ -67,7 +67,7 @@ func (s *stage) mintStorm(count int) {
 
 // loneEntry is the hard case of an outage. An entry that only one group takes part in is saved, then a cross-call that needs its result,
 // and then the group goes down before either has reached it. What follows that cross-call in the other group must commit.
-// The first entry is heavy, so only its hosts run it. Otherwise its gateway would settle it, and nobody would need the group.
+// The first entry is heavy, so only its hosts and forerunners run it. Otherwise its gateway would settle it, and nobody would need the group.
 func loneEntry(s *stage) {
 	g := s.r.IntN(groups)
 	tie := func(from, to common.Address) intent {

@@ -45,6 +45,7 @@ var planted = []plantedBug{
 	{"a time-out is a refusal", "P4", "", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", "P5", "lone-entry", []edit{
+		{"model/cluster/forerunners.go", "if len(chosen) < leastForerunners && ", "if false && "}, // or those would finish the lone entry, and nobody need its group
 		{"host/engine/inputs.go", "if e.env.Network.IsDown(g) {", "if false {"},
 		{"host/engine/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
 	{"a contract that is entered again misses its own write", "P6", "", []edit{
