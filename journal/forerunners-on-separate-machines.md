@@ -63,3 +63,26 @@ Other machines, laid out alike. All 4.7 million receipts were right.
 
 ## Ten minutes, and the other loads
 The question: does a rate that lasts 15 s also last ten minutes, does `weft balance --by load` find the stablecoin's hosts their own machines, and what do `hot-pool` and `market` reach?
+
+**Only the first was tried, and it failed.** The machines' neighbours had become far busier. All receipts of the two ladders, 8.1 million, were right. The build is `d3692891`.
+
+| Machines | Offered | Carried | p50; p99, ms | CPU, µs | Stolen on the median machine; the worst |
+|---|---|---|---|---|---|
+| As they came | 15,000 | all | 35; 117 | 3,163 | 14%; 60% |
+| | 30,000 | all | 100; 785 | 2,127 | 13%; 65% |
+| | 45,000 | all | 80; 616 | 1,858 | 16%; 67% |
+| | 60,000 | 32,765 | 613; 12,426 | 2,244 | 15%; 65% |
+| | 75,000 | 21,824, and 1% were refused | 4,045; 30,538 | 2,658 | 11%; 62% |
+| The best 38 of 52, by a probe of 12 s | 15,000 | all | 44; 178 | 3,301 | 18%; 45% |
+| | 30,000 | all | 51; 198 | 2,212 | 15%; 51% |
+| | 45,000 | all | 58; 283 | 1,857 | 12%; 52% |
+| | 60,000 | 55,369 | 73; 1,414 | 1,727 | 9%; 57% |
+| | 75,000 | 55,662 | 234; 5,991 | 1,818 | 10%; 55% |
+| | 90,000 | 45,428 | 1,023; 15,940 | 1,904 | 12%; 51% |
+
+- **A slow relay holds its zone's hosts back.** In the first set, two of the three relays lost 50 to 60% of their time. Hosts then fell seconds behind, and over a thousand times one stopped following to copy a peer, which is dearer. They should rather change their relay.
+  With well relays that happened 32 times. Shared runs have every replica read its relay, which may have made this worse.
+- **Choosing machines by a probe gained little.** Two minutes later, machines that had lost 1% lost 40%.
+- **40,000 tx/s lasted for a minute and a half,** at a p99 of 130 to 230 ms in the seconds that we sampled. Then waits grew, and by the fourth minute 330,000 transactions were in flight. We stopped it there, with 2.9 million of 9.3 million receipts checked, and right.
+  Two gateways were losing half their time, and the load's machine 58%. One of them had 33,000 transactions waiting for a core, and the other 27,000 for a nonce. **A starved gateway keeps its clients,** and a sender's later nonces wait at the others. We saved no stolen time from before the rise, so a cause in the program is not ruled out.
+- A slip: a network whose disks we had wiped rightly refused to found a second log, and we waited five minutes for its load. Each new network needs a new `lay-out`.

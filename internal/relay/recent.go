@@ -55,7 +55,7 @@ type recent struct {
 	// These are called with the lock held: one before a head is shown to anybody, the other with a batch that does not continue the log.
 	followRules func(compat.Version)
 	reject      func(error)
-	// reached is called like followRules, and names the log and its roster.
+	// reached is called like followRules. A sequencer's names the log and its roster.
 	reached func(protocol.Proof) protocol.Proof
 	// stamped has those as they were when the head came. A host that asks later may have learned of a roster that this log never had.
 	stamped protocol.Proof

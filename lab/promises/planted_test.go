@@ -45,7 +45,7 @@ var planted = []plantedBug{
 	{"a time-out is a refusal", "P4", "", []edit{
 		{"gateway/ethapi/send.go", "Code: codeUnknown,", "Code: codeRefused,"}}},
 	{"hosts wait for a silent group", "P5", "lone-entry", []edit{
-		{"model/cluster/forerunners.go", "if len(chosen) < leastForerunners && ", "if false && "}, // or those would finish the lone entry, and nobody need its group
+		noForerunners,
 		{"host/engine/inputs.go", "if e.env.Network.IsDown(g) {", "if false {"},
 		{"host/engine/inputs.go", "overdue := time.AfterFunc(suspectAfter,", "overdue := time.AfterFunc(time.Hour,"}}},
 	{"a contract that is entered again misses its own write", "P6", "", []edit{
@@ -57,7 +57,7 @@ var planted = []plantedBug{
 		{"sequencer/consensus/recovery.go", "	case enough && !voter:", "	case members.Index > 0 && r.ticks > surveyTicks:\n		r.commit = 0\n		n.join(t.term, n.last(), false)\n	case enough && !voter:"},
 		// Or else the other nodes' proofs would stop the log.
 		{"sequencer/rejoin/examiner.go", "return p.Seq > 0 &&", "return false &&"},
-		{"platform/peers/proof.go", "if p.Seq == 0 ||", "if true ||"}}},
+		{"platform/peers/proof.go", "p.Seq == 0 ||", "true ||"}}},
 	{"a host answers from an old disk", "P7", "stale-host", []edit{
 		{"host/engine/serve.go", "if request.At > e.graph.Watermark() {", "if request.At > e.graph.Watermark() && e.IsCurrent() {"},
 		{"host/engine/serve.go", "if !e.follower.placed {", "if false {"},
@@ -143,3 +143,6 @@ func TestEveryPlantedBugIsShown(t *testing.T) {
 		}
 	}
 }
+
+// noForerunners is no bug. Forerunners would finish a lone entry, and then nobody needs its group.
+var noForerunners = edit{File: "model/cluster/forerunners.go", Old: "if len(chosen) < leastForerunners && ", New: "if false && "}

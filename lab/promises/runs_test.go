@@ -228,3 +228,9 @@ func (n wrongNetwork) send(gateway, count int) error {
 	})
 	return errors.Join(failures...)
 }
+
+func TestALoneEntryWithoutForerunners(t *testing.T) {
+	o := only(1, "lone-entry")
+	o.scale, o.workload.Rate, o.binary = 0.5, 100, plant.Build(t, t.TempDir(), []edit{noForerunners})
+	kept(t, performed(t, must(chosen("random"))[0], 4, o))
+}

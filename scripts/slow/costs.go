@@ -29,7 +29,7 @@ var timesItsNodes = regexp.MustCompile(`SlowLeader|SlowLinks|LinksAloneBecomeSlo
 const drivesABrowser = "./internal/gateway/console"
 
 // fillsUsualCores matches tests that bound waits under a load which nearly fills four slow cores.
-var fillsUsualCores = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)
+var fillsUsualCores = regexp.MustCompile(`^Test(CallsThatReadTheBlockDoNotStopARealLane|ALoneEntry.*|RandomFaultsBesideTheAbuser|ADappBesideAStranger|Indexers)$`)
 
 // coresFor returns how many cores a test needs. A low average may hide a long burst, so the total counts too.
 func coresFor(folder, name string, c cost) int {
