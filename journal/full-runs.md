@@ -13,6 +13,9 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `bf0ead9c` | Other builds and networks on the same cores, at a load average of 80 to 230 | 85 | 320 | 771 | 934 | 2,584 | 2,694 | Failed: 477 passed, 3 failed, 12 skipped | See below |
 | `b4957663` | Nothing | 92 | 103 | 311 | 452 | 1,259 | 1,351 | Failed: 479 passed, 1 failed, 12 skipped | A fault of the test: see below |
 | `b2e2861b` | Nothing | 59 | 106 | 368 | 465 | 1,278 | 1,337 | Failed: 479 passed, 1 failed, 12 skipped | **Not traced:** see below |
+| `612f6442` | Other builds and tests on the same cores, at a load average of 130 to 230 | 62 | 210 | 674 | 676 | 1,890 | 1,952 | Failed: 477 passed, 3 failed, 12 skipped, and two stages | See below |
+| `92c4dce5` | The same at a lower priority, at 70 to 200 | 69 | 264 | 772 | 859 | 1,753 | 1,822 | Failed: 484 passed, 3 failed, 12 skipped, and one stage | See below |
+| `d3692891` | A few short tests | 59 | 102 | 447 | 474 | 1,345 | 1,404 | Failed: 486 passed, 1 failed, 12 skipped, and one stage | See below |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -53,3 +56,23 @@ So starved cores explain all three, and the last two are bugs 72 and 302. But th
 The traders read at one of the last 30 transactions' positions, which in their first moments are still those of the set-up. Any run with traders could fail so. Their calls now ask for no position before the set-up's end. The judge, the limits and the random draws are unchanged.
 
 **`b2e2861b`.** In `TestHandshakesDoNotHoldUpOtherClients`, a bystander's transaction waited 4.7 s beside 12,000 connections that began TLS handshakes. The test had passed in the three runs before, the last of which had the same product code. The cause is not traced, and the test is unchanged.
+Its record shows that the gateway used one core, as it should, and closes no idle connection. Two sequencers in turn waited 58 and 76 ms for their disks or cores. In two later runs the flood's own process used a third of a core, so we suspect the disk, which all tests share. It has passed in every run since.
+
+**`612f6442`** was the first run with forerunners.
+
+| Test | Cause |
+|---|---|
+| The state tests | Their network had no node for a second run. They run only where the tests' archive is at hand, so nobody had seen that |
+| `TestANodeThatRunsWrongly…` | A data race of the test's own |
+| `TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers` | Never reproduced. The test's fake gave a position that no real host gives, and hosts now go by another field |
+| The simulation's `TestPlantedBugs` | Two runs hid five of the bugs from short faults. Some storms now have a lasting one |
+| `TestCallsThatReadTheBlockDoNotStopARealLane` | One heavy call made forerunners count as late, so that all calls were run again |
+| `TestRandomFaultsBesideTheAbuser` | Probably starved cores: it passed alone with the builds before and after |
+
+**`92c4dce5`.** In one seed, all twelve passers-by of `TestNewClientIsServedByAnOverloadedGateway` happened to call the group that was down, so the test rightly said that it had judged none. One more now calls each contract.
+A planted edit no longer compiled. Both tests of [uploaded backups](uploaded-backups.md) met faults that had been mended while the run went on.
+
+**`d3692891`.** One test found [bug 572](bug-572-a-resting-host-passed-a-fork-off.md). And `TestPlantedWait` missed its bug in all six seeds: forerunners now finish the heavy entry of the scenario `lone-entry`, so no receipt needed the silent group. The judge saw only reads wait, in three seeds.
+The bug is now planted in a network without forerunners, where three runs caught it at the first or second seed. A second reader noted that the scenario had lost its hard case too, so `TestALoneEntryWithoutForerunners` has that.
+
+Between these, the scenarios `storm`, `pairs`, `shared-lanes` and `sick` had each broken promises of waits on crowded cores. With seed 91001, which the first three had failed, each passed once on eight cores that had only one other test beside them. Only [bug 570](bug-570-a-chain-that-relays-have-pruned.md) was traced of those failures.

@@ -70,3 +70,37 @@ A wrong guess: that this build would repeat [the earlier runs](final-runs.md), w
 
 ## What follows
 In this order: the brake and the busiest group, since they end the rate; taking steady calls out of the lane, since it makes the tail; and then the wake-ups, since the kernel takes as much as the programs on all but the lane and history.
+
+## With forerunners: `8d4c7753`
+[The runs](forerunners-on-separate-machines.md) had 304 cores. At 60,000 tx/s, the highest rate that was carried:
+
+| | Before, at 32,000 | Now | The limit |
+|---|---|---|---|
+| Rate | about 35,000 | 60,000 to 70,000 | about 320,000 |
+| A typical wait | 42 ms | 44 | 7, and a trip for the second run |
+| The slowest 1% | 159 ms | 248 | The same |
+| CPU for each | 1,852 µs | 1,497 | 215 |
+
+| Phase, ms: half; 90%; 99% | The 76% that skip the lanes | The rest |
+|---|---|---|
+| At the gateway | 6.5; 29; **113** | 7.7; 34; 121 |
+| The lane's prediction | | 11; 103; **278** |
+| Held for an exact attempt or a block | | 4.3; 29; 63 |
+| Ordering | **14**; 28; 47 | 15; 29; 49 |
+| Finishing, with the second run | **13**; 29; 97 | 14; 31; 103 |
+
+| Role, mean percent | Computing | In the kernel | Waiting for a disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Gateways | 28 | 19 | 0 | 9 | 42 |
+| Lanes | 22 | 16 | 0 | 10 | 50 |
+| Forerunners | 30 | 14 | 0 | 8 | 47 |
+| Sequencers | 19 | 22 | 4 | 8 | 46 |
+| Relays | 11 | 18 | 3 | 15 | 52 |
+| Hosts | 17 | 16 | 0 | 12 | 52 |
+| History | 32 | 6 | 0 | 0 | 62 |
+
+The machines still mostly wait. What follows, in this order:
+1. **The forerunners' lag, which ends the rate** while five of their cores idle. We have not found which chain they wait for there.
+2. **The lanes' tail.** On the scripted network it is [a maker's burst over many books](awkward-traffic.md).
+3. **Slow machines that nobody leaves:** a relay, whose hosts copy a peer, and a gateway, which keeps its clients.
+4. **The second run's way,** from a sequencer through a relay to a forerunner, which takes as long as ordering.

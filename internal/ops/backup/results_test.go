@@ -25,7 +25,7 @@ func TestASnapshotBeyondHistoryIsJudgedByItsResults(t *testing.T) {
 		return
 	}
 	expectJudgedByResults(t, func(s *store.Store, proof protocol.Proof) {
-		proof.Seq, proof.Block, proof.Hash = proof.Seq+1e6, proof.Block+1e6, 7
+		proof.Seq, proof.Block, proof.Position, proof.Hash = proof.Seq+1e6, proof.Block+1e6, proof.Position+1e6, 7
 		s.Reach(proof)
 	}, restoreFrom)
 }
