@@ -86,3 +86,6 @@ The question: does a rate that lasts 15 s also last ten minutes, does `weft bala
 - **40,000 tx/s lasted for a minute and a half,** at a p99 of 130 to 230 ms in the seconds that we sampled. Then waits grew, and by the fourth minute 330,000 transactions were in flight. We stopped it there, with 2.9 million of 9.3 million receipts checked, and right.
   Two gateways were losing half their time, and the load's machine 58%. One of them had 33,000 transactions waiting for a core, and the other 27,000 for a nonce. **A starved gateway keeps its clients,** and a sender's later nonces wait at the others. We saved no stolen time from before the rise, so a cause in the program is not ruled out.
 - A slip: a network whose disks we had wiped rightly refused to found a second log, and we waited five minutes for its load. Each new network needs a new `lay-out`.
+
+## The build, or the machines?
+The question: was the later build worse, or only its machines? Both builds run in turn on one set of machines, each time as a new network.
