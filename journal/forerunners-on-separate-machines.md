@@ -89,3 +89,15 @@ The question: does a rate that lasts 15 s also last ten minutes, does `weft bala
 
 ## The build, or the machines?
 The question: was the later build worse, or only its machines? Both builds run in turn on one set of machines, each time as a new network.
+
+The median machine lost 10 to 17% of its time, and again two relays lost 42 to 58%, as did a lane and one or two machines of hosts. Each cell has the rate carried, and p50 and p99 in ms. All 7.4 million receipts were right.
+
+| In this order | 30,000 offered | 45,000 | 60,000 |
+|---|---|---|---|
+| `8d4c7753` | 29,505; 67; 2,405 | 35,538; 100; 5,844 | 35,884; 1,961; 10,320 |
+| `40a6b0c1` | 29,725; 80; 852 | 29,583; 3,299; 9,597 | not reached |
+| `8d4c7753` | 28,827; 66; 1,455 | 30,774; 277; 9,758 | 34,464; 1,836; 12,018 |
+| `40a6b0c1` | 29,611; 56; 248 | 32,924; 802; 5,531 | 24,425; 9,241; 20,633, and 285 refusals |
+
+**Mostly the machines:** the build that had carried 60,000 ends near 35,000 on these. The later one has the shorter tail below that, and longer typical waits beyond it. Two pairs don't settle whether it carries less in an overload.
+So a few machines that lose half their time take 40% of the rate, though most of the others idle. That is now the largest gap, ahead of any stage's cost.

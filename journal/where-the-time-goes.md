@@ -85,7 +85,7 @@ In this order: the brake and the busiest group, since they end the rate; taking 
 |---|---|---|
 | At the gateway | 6.5; 29; **113** | 7.7; 34; 121 |
 | The lane's prediction | | 11; 103; **278** |
-| Held for an exact attempt or a block | | 4.3; 29; 63 |
+| Held in the lane | | 4.3; 29; 63 |
 | Ordering | **14**; 28; 47 | 15; 29; 49 |
 | Finishing, with the second run | **13**; 29; 97 | 14; 31; 103 |
 
