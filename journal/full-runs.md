@@ -16,6 +16,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `612f6442` | Other builds and tests on the same cores, at a load average of 130 to 230 | 62 | 210 | 674 | 676 | 1,890 | 1,952 | Failed: 477 passed, 3 failed, 12 skipped, and two stages | See below |
 | `92c4dce5` | The same at a lower priority, at 70 to 200 | 69 | 264 | 772 | 859 | 1,753 | 1,822 | Failed: 484 passed, 3 failed, 12 skipped, and one stage | See below |
 | `d3692891` | A few short tests | 59 | 102 | 447 | 474 | 1,345 | 1,404 | Failed: 486 passed, 1 failed, 12 skipped, and one stage | See below |
+| `40a6b0c1` | For its last eight minutes, the simulation at idle priority: its first 5,000 seeds passed | 55 | 101 | 426 | 480 | 1,389 | 1,444 | Passed: 489 passed, 12 skipped | |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
