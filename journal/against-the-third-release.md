@@ -49,6 +49,18 @@ We have that wait only for whole runs. The release's second run looks quiet unti
 
 We gave each workload 70 s at most, which cut off that run of `full-bundles`, and began none after a run's third minute. So the last four lack runs, and `exchange-safes` has none.
 
+### Four of them again, with `40a6b0c1`
+The host was quiet but in the last pair, where the cores waited for 29 s in the release's run and 201 s in ours. Every receipt was right.
+
+| Workload | The release, tx/s | Now | Ratio of the medians | p99 of the release, ms | Now |
+|---|---|---|---|---|---|
+| `dynamic` | 15,939; 21,261; 20,793 | 30,544; 29,437; 27,946 | 1.42 | 768; 362; 552 | 251; 288; 272 |
+| `busy-sender` | 8,283; 8,975; 8,007 | 10,161; 11,518; 11,668 | 1.39 | 755; 831; 865 | 680; 755; 576 |
+| `order-books` | 12,003; 11,492; 11,834 | 17,193; 18,782; 17,718 | 1.50 | 694; 773; 769 | 529; 730; 548 |
+| `nft-drops` | 8,737; 8,570; 8,595 | 13,000; 12,159; **2,944** | 1.41 | 882; 823; 737 | 625; 820; **2,987** |
+
+So these four are no slower on a quiet host. But the one run that met stolen time again fell to a quarter. The goals below are judged by the first series.
+
 ## The goals
 
 | Goal | Medians | |
@@ -60,6 +72,6 @@ We gave each workload 70 s at most, which cut off that run of `full-bundles`, an
 | No workload has a worse p99 | Saturated `peak`: 1,571 ms against 998. Light `hot-pool`: 27.5 against 27.1, and worse in each pair. On the busy host also `order-books`, `nft-drops`, `dynamic`, `busy-sender` and `makers`, which were all better in the first pair | Missed |
 
 ## What is open
-- On the busy host our `dynamic` fell to under a third of its first run, twice, and the release's never below three quarters. That may be when the neighbours struck, or this design may suffer more from stolen time. We did not trace it. The second table needs repeating on a quiet host.
+- On the busy host our `dynamic` fell to under a third of its first run, twice, and the release's never below three quarters. That may be when the neighbours struck, or this design may suffer more from stolen time. We did not trace it.
 - Saturated `peak` has six or more times the release's share of voids. We did not trace that, or its tail.
 - An [earlier build](forerunners-on-separate-machines.md) was timed on another occasion, so the ratios can't be set side by side.

@@ -16,7 +16,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `612f6442` | Other builds and tests on the same cores, at a load average of 130 to 230 | 62 | 210 | 674 | 676 | 1,890 | 1,952 | Failed: 477 passed, 3 failed, 12 skipped, and two stages | See below |
 | `92c4dce5` | The same at a lower priority, at 70 to 200 | 69 | 264 | 772 | 859 | 1,753 | 1,822 | Failed: 484 passed, 3 failed, 12 skipped, and one stage | See below |
 | `d3692891` | A few short tests | 59 | 102 | 447 | 474 | 1,345 | 1,404 | Failed: 486 passed, 1 failed, 12 skipped, and one stage | See below |
-| `40a6b0c1` | For its last eight minutes, the simulation at idle priority: its first 5,000 seeds passed | 55 | 101 | 426 | 480 | 1,389 | 1,444 | Passed: 489 passed, 12 skipped | |
+| `40a6b0c1` | For its last eight minutes, the simulation at idle priority: see below | 55 | 101 | 426 | 480 | 1,389 | 1,444 | Passed: 489 passed, 12 skipped | |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -77,3 +77,7 @@ A planted edit no longer compiled. Both tests of [uploaded backups](uploaded-bac
 The bug is now planted in a network without forerunners, where three runs caught it at the first or second seed. A second reader noted that the scenario had lost its hard case too, so `TestALoneEntryWithoutForerunners` has that.
 
 Between these, the scenarios `storm`, `pairs`, `shared-lanes` and `sick` had each broken promises of waits on crowded cores. With seed 91001, which the first three had failed, each passed once on eight cores that had only one other test beside them. Only [bug 570](bug-570-a-chain-that-relays-have-pruned.md) was traced of those failures.
+
+**`40a6b0c1`.** Of about 5,000 simulated seeds, one failed: `weft-lab sim --trace --seed 4514`. During a group's outage a sound forerunner skipped eight entries, which the simulation allows only in storms. The checks of outcomes before that one had passed, so it costs a fallback and no wrong answer.
+**It is not traced, and has no marked test.** Our guess is a writer that is older than the 5 s for which a forerunner keeps its runs, since that run has a gap of as long before its last retries.
+A second run of the same code was stopped after two minutes, to correct this page.
