@@ -123,6 +123,15 @@ func (l *Lane) export() {
 		counter(m.Name, m.Help, func(c counts) uint64 { return m.Of(&c.finisher) })
 	}
 	counter("time_outs", "Waits for a settlement that were given up.", func(c counts) uint64 { return c.finisher.TimeOuts })
+	for i, name := range serial.WaitNames {
+		opts := prometheus.CounterOpts{Name: "weft_lane_waited_seconds_total", Help: "What transactions have waited for, before their attempts were sent.", ConstLabels: prometheus.Labels{"for": name}}
+		l.env.Metrics.NewCounterFunc(opts, func() (seconds float64) {
+			for _, p := range l.loops {
+				p.Await(func() { seconds += p.serial.Waited[i].Seconds() })
+			}
+			return seconds
+		})
+	}
 
 	gauge := func(name, help string, value func(serial.Status) int) {
 		l.env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_lane_" + name, Help: help}, func() float64 { return float64(value(l.status())) })

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"weft.dev/weft/internal/attempt/cache"
+	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 )
@@ -123,4 +124,29 @@ func TestChainsThatWaitForCreditAreNotRunAgainAndAgain(t *testing.T) {
 	}
 	longestOf(all)
 	atMost(n, "the gateways' runs", int(n.counts().Runs), 5*len(all)/2)
+}
+
+// The second gateway is slow to offer its nonce, and the first gateway's later ones wait for that in the lane.
+func TestTheLaneSaysWhatABurstHasWaitedFor(t *testing.T) {
+	const later, late = 10, 300 * ms
+	n := startHot(t, setup{gateways: 2})
+	a := n.newAccount()
+	n.gateways[0].take(a.call(0, hot, nil)).runs(promptly)
+	n.pass(promptly)
+	before := n.lane.Waited
+	n.gateways[1].holdQuestions[offers] = true
+	burst := []*submission{n.gateways[1].take(a.call(1, hot, nil))}
+	for i := range uint64(later) {
+		burst = append(burst, n.gateways[0].take(a.call(2+i, hot, nil)))
+	}
+	n.pass(late)
+	n.gateways[1].holdQuestions[offers] = false
+	longestOf(burst)
+	for i, name := range serial.WaitNames {
+		each := (n.lane.Waited[i] - before[i]) / later
+		if name == "nonce" {
+			each = (each - late).Abs()
+		}
+		atMost(n, "the error in the wait for "+name, each, promptly)
+	}
 }

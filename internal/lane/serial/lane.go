@@ -114,6 +114,8 @@ func (c *Counts) Add(other Counts) {
 // A Lane is not safe for concurrent use, but for Decode and Sift.
 type Lane struct {
 	Counts Counts
+	// Waited estimates how long all jobs together have waited for each thing, before their attempts were sent.
+	Waited [len(WaitNames)]time.Duration
 
 	config  Config
 	clock   *step.Clock
@@ -145,7 +147,7 @@ type Lane struct {
 
 	seat seat
 
-	sweptAt, rotatedAt time.Duration
+	sweptAt, rotatedAt, sampledAt time.Duration
 }
 
 // New returns a lane with nothing to do.
@@ -171,6 +173,7 @@ func (l *Lane) Flush() time.Duration {
 	l.config.Cache.Advance(now, l.log.Usable)
 	if now-l.sweptAt >= sweepEvery {
 		l.sweptAt = now
+		l.sampleWaits()
 		l.sweepSenders()
 		l.clients.sweep(now)
 		l.sweepShapes()

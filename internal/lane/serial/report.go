@@ -85,3 +85,72 @@ func (l *Lane) flushReports() time.Duration {
 	}
 	return next
 }
+
+// An obstacle is what keeps a job's attempt from being sent.
+type obstacle uint8
+
+const (
+	forCore      obstacle = iota // its turn, or its run
+	forLog                       // which is congested
+	forNonce                     // that the lane has not been offered
+	forOutcome                   // of an earlier attempt of its sender's
+	forWitnesses                 // or code, outside the chain
+	forWrite                     // of another node's, or another worker's
+	forHold                      // its own or another's, or a reservation
+	forGuess                     // the witnesses that its attempt has guessed
+	forChain                     // an earlier attempt's
+	forBlock
+)
+
+// WaitNames are those of Lane.Waited.
+var WaitNames = [...]string{"core", "log", "nonce", "outcome", "witnesses", "write", "hold", "guess", "chain", "block"}
+
+// sampleEvery is no divisor of a block.
+const sampleEvery = 37 * time.Millisecond
+
+// sampleWaits adds to Lane.Waited. A job that waits for its sender's nonce before waits for whatever that does.
+func (l *Lane) sampleWaits() {
+	now := l.clock.Now()
+	since := now - l.sampledAt
+	if since < sampleEvery {
+		return
+	}
+	l.sampledAt, since = now, min(since, 4*sampleEvery) // an idle lane takes no steps
+	for _, s := range l.senders.byTag {
+		before := forOutcome
+		for _, j := range s.jobs.All() {
+			if j.attempt != nil && j.attempt.phase != unsent {
+				before = forOutcome
+				continue
+			}
+			before = l.whatStops(j, before)
+			l.Waited[before] += since
+		}
+	}
+}
+
+func (l *Lane) whatStops(j *job, before obstacle) obstacle {
+	switch {
+	case j.stage == chained && anyOpen(j.attempt.fetches):
+		return forGuess
+	case j.stage == chained && anyOpen(l.chain.unsent[0].fetches):
+		return forChain
+	case j.stage == chained:
+		return forBlock
+	case j.stage == early && j.sender.at(j.Tx.Nonce-1) == nil:
+		return forNonce
+	case j.stage == early && j.sender.blocked == j:
+		return forOutcome
+	case j.stage == early:
+		return before
+	case j.stage == fetching:
+		return forWitnesses
+	case j.stage == atHand, j.stage == behindHold, j.stage == deferred && j.needsHold(l.clock.Now()), j.stage == queued && l.isHolding():
+		return forHold
+	case j.stage == deferred:
+		return forWrite
+	case j.stage == queued && l.isCongested():
+		return forLog
+	}
+	return forCore
+}
