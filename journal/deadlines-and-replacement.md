@@ -53,7 +53,7 @@ The noise of those cores hides any difference. An offer to a lane is 3 bytes lon
 ## Replacement
 
 A price that is 10% higher in both fee cap and tip **refuses the old transaction for good**. Before, the old one only stood back, and ran if its rival was refused or its group was down.
-With deadlines that is worse than no replacement: the new order expires, and the stale one runs. The cost is that a replacement which is then refused, as for its funds, leaves neither. go-ethereum checks funds first, which here would take a group that may be down.
+With deadlines that is worse than no replacement: the new order expires, and the stale one runs. The cost is that a replacement which expires later leaves neither. At first so did one that could never run: [bug 573](bug-573-a-replacement-that-cannot-run.md).
 
 Any other price is "underpriced", as in go-ethereum, **except the very same price.** Gas is free, so most clients never change it, and the third release's manual told them to cancel with any other transaction. Those rivals both stay, and the later goes first.
 

@@ -157,7 +157,7 @@ One tester worked for half an hour, on four cores that other tests had too. So i
 In `storm` the judge also called a pending nonce wrong (R2). It was right: that transaction had been saved, and ran only after the last block that the judge had fetched.
 
 Leads:
-- A `timestampMax` in microseconds is taken as seconds, so that order never expires. Only milliseconds are caught.
+- A `timestampMax` in microseconds is taken as seconds, so that order never expires. Only milliseconds are caught. Fixed with [bug 573](bug-573-a-replacement-that-cannot-run.md).
 - After `--until`, `weft recover` says that the last block "may have had more transactions", though it keeps only whole ones.
 - While the command is killed every 15 s, and history seals once a minute, no manifest is written.
 

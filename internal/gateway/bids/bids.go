@@ -4,6 +4,7 @@
 package bids
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/holiman/uint256"
@@ -26,6 +27,11 @@ func (p Price) Replaces(old Price) bool {
 		return newer.Gt(older) && !newer.Lt(&least)
 	}
 	return isBumped(&p.FeeCap, &old.FeeCap) && isBumped(&p.Tip, &old.Tip)
+}
+
+// Compare is a total order in which a price comes after those that it replaces.
+func (p Price) Compare(other Price) int {
+	return cmp.Or(p.FeeCap.Cmp(&other.FeeCap), p.Tip.Cmp(&other.Tip))
 }
 
 const (

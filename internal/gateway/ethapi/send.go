@@ -273,8 +273,8 @@ func deadlineIn(params []gjson.Result, argument int) (deadline entry.Deadline, e
 			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: condition %.40q is not supported: only timestampMax and blockNumberMax are", argument, name.Str)
 		case value.Raw == `""` || last.UnmarshalJSON([]byte(value.Raw)) != nil:
 			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: %s must be a whole number of at most 64 bits", argument, name.Str)
-		case name.Str == "timestampMax" && last > leastMilliseconds && last < mostMilliseconds:
-			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: timestampMax is in seconds, and %d seems to be in milliseconds", argument, last)
+		case name.Str == "timestampMax" && last > lastPlausibleSecond && last < noDeadline:
+			return deadline, jsonrpc.Errorf(jsonrpc.InvalidParams, "invalid argument %d: timestampMax is in seconds, and %d seems to be in milliseconds or a smaller unit", argument, last)
 		default:
 			*bound = uint64(last) + 1 // the largest number becomes 0, which is no bound
 		}
@@ -282,8 +282,9 @@ func deadlineIn(params []gjson.Result, argument int) (deadline entry.Deadline, e
 	return deadline, nil
 }
 
-// The present time in milliseconds is between these. Taken for seconds, it would let an order that was meant to expire run at any time.
-const leastMilliseconds, mostMilliseconds = 1e12, 1e13
+// The present time in any unit from tenths of a second to nanoseconds is between these. Taken for seconds, it would let an order
+// that was meant to expire run at any time. The first is in the year 2286, and clients use the largest integers for "never".
+const lastPlausibleSecond, noDeadline = 1e10, 1<<63 - 1
 
 // unknown is the answer to a send that has neither a receipt nor a refusal.
 func unknown(result txpool.Result, cause error) *jsonrpc.Error {

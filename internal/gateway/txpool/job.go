@@ -105,6 +105,7 @@ type job struct {
 	isOverdue     bool              // it was under way at backlogAge, and has yet to be given room to stay
 	rivalUntil    time.Duration     // see awaitsRival
 	outbid        *protocol.Refusal // unless it is nil, the job gets this as soon as it is not under way. See judgeRivals
+	funds         funds             // see isAffordable
 	hasBid        bool              // the other gateways have been told its price, or are about to be
 	earlierGap    recall.Gap        // see recall.Memory
 	timeline      Timeline

@@ -1,11 +1,16 @@
 package txpool_test
 
 import (
+	"fmt"
 	"math/big"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
@@ -17,8 +22,12 @@ import (
 func (a account) bidding(nonce uint64, price int64) *evm.Tx { return a.biddingIn(1, nonce, price) }
 
 func (a account) biddingIn(g entry.Group, nonce uint64, price int64) *evm.Tx {
+	return a.paying(g, nonce, price, 0)
+}
+
+func (a account) paying(g entry.Group, nonce uint64, price, wei int64) *evm.Tx {
 	to := addressIn(g, a.n.newName())
-	fields := &types.LegacyTx{Nonce: nonce, To: &to, Gas: 21_000, GasPrice: big.NewInt(price)}
+	fields := &types.LegacyTx{Nonce: nonce, To: &to, Value: big.NewInt(wei), Gas: 21_000, GasPrice: big.NewInt(price)}
 	raw, _ := types.MustSignNewTx(a.key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
 	return &evm.Tx{Message: evm.Message{From: a.address(), To: &to, Nonce: nonce}, Hash: crypto.Keccak256Hash(raw), Raw: raw}
 }
@@ -66,6 +75,48 @@ func TestAWaitingTransactionCanBeReplaced(t *testing.T) {
 			loser.isRefused(promptly, c.losersWords)
 			n.isLeftEmpty()
 		})
+	}
+}
+
+func TestOnlyARivalThatCanRunHasAnotherRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		prices, wei [2]int64 // the sender has 100
+		isLate      bool     // the second is past its deadline
+		winner      int
+		losersWords string
+		isToldEarly bool // the loser is refused while the winner still waits
+	}{
+		"a replacement has the funds":        {[2]int64{1, 10}, [2]int64{0, 100}, false, 1, "replaced", true},
+		"a replacement lacks them":           {[2]int64{1, 10}, [2]int64{100, 101}, false, 0, "", false},
+		"a replacement is past its deadline": {[2]int64{1, 10}, [2]int64{0, 0}, true, 0, "deadline passed", true},
+		"the dearer first one lacks funds":   {[2]int64{10, 1}, [2]int64{101, 0}, false, 1, "", false},
+	} {
+		for gateways := 1; gateways <= 2; gateways++ {
+			t.Run(fmt.Sprintf("%s, at %d gateways", name, gateways), func(t *testing.T) {
+				faucet := addressIn(0, "faucet")
+				code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0).Push(100).Op(vm.CALLER, vm.GAS, vm.CALL)
+				n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{faucet: {Code: code.Bytes(), Balance: (*hexutil.Big)(big.NewInt(100))}}})
+				g, a := n.gateways[0], n.newAccount()
+				g.take(a.call(0, faucet, nil)).runs(promptly)
+				var both [2]*submission
+				for i := range both {
+					var deadline entry.Deadline
+					if c.isLate && i == 1 {
+						deadline = n.inBlocks(0)
+					}
+					both[i] = n.gateways[i%gateways].takeBy(deadline, a.paying(1, 2, c.prices[i], c.wei[i]))
+					n.pass(300 * ms)
+				}
+				winner, loser := both[c.winner], both[1-c.winner]
+				if c.isToldEarly {
+					loser.isRefused(time.Second, c.losersWords)
+				}
+				g.take(a.into(0, 1)).runs(promptly)
+				winner.runs(2 * time.Second)
+				loser.isRefused(2*time.Second, c.losersWords)
+				n.isLeftEmpty()
+			})
+		}
 	}
 }
 

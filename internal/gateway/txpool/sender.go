@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,11 +9,14 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
+	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/nonces"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/bids"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -419,7 +423,8 @@ func (p *Pool) confirmsSigners(j *job) bool {
 // judgeRivals compares a job with the others here that have its sender and nonce. Wallets cancel or replace a transaction by sending such a rival.
 //
 // As in go-ethereum, one whose price is enough higher replaces the other for good, and any other newcomer is underpriced.
-// But gas is free, so most clients never change their price. Rivals with the very same price all stay: see yieldsToRival.
+// Likewise, a job wins only if it is in time, and its sender has its value. Until that is known both stay, and so do rivals with the very same price,
+// since gas is free, and most clients never change theirs. See yieldsToRival.
 func (p *Pool) judgeRivals(j *job) {
 	if j.sender == nil || j.sender.jobs.Len() == 1 {
 		return
@@ -432,12 +437,68 @@ func (p *Pool) judgeRivals(j *job) {
 		if j.rank < rival.rank {
 			older, newer = j, rival
 		}
-		if old, price := older.price(), newer.price(); price.Replaces(old) {
-			p.outbid(older, protocol.RefuseReplaced(newer.tx.Hash))
-		} else if price != old {
+		switch old, price := older.price(), newer.price(); {
+		case price.Replaces(old):
+			if p.isInTime(newer) && p.isAffordable(newer) {
+				p.outbid(older, protocol.RefuseReplaced(newer.tx.Hash))
+			}
+		case price != old && p.isInTime(older) && p.isAffordable(older):
 			p.outbid(newer, protocol.RefuseUnderpriced(older.tx.Hash))
 		}
 	}
+}
+
+// isInTime reports whether a job would meet its deadline if it were submitted now. isLate goes by the last block that was heard of.
+func (p *Pool) isInTime(j *job) bool {
+	if !j.runBy.IsSet() || !p.log.Heard {
+		return !j.runBy.IsSet()
+	}
+	env := p.log.EnvAt(p.clock.Now())
+	return !j.runBy.HasPassed(env.Block, env.Time)
+}
+
+// funds says whether a job's sender had its value when it met a rival.
+type funds uint8
+
+const (
+	fundsUnknown funds = iota
+	fundsAsked         // the answer is awaited, or was no
+	fundsSeen
+)
+
+// isAffordable reports whether a job's sender is known to have its value. Otherwise it asks once, and has the rivals judged again if so.
+func (p *Pool) isAffordable(j *job) bool {
+	if j.funds == fundsUnknown {
+		j.funds = fundsAsked
+		isAsked := p.ifFunded(j.tx.From, j.tx.Value, func() {
+			if j.funds = fundsSeen; j.state != ended && !j.tx.Value.IsZero() {
+				p.judgeRivals(j)
+			}
+		})
+		if !isAsked {
+			j.funds = fundsUnknown
+		}
+	}
+	return j.funds == fundsSeen
+}
+
+// ifFunded calls then once a host has shown that an account has a value at the log's end, or at once if that is zero.
+// It reports false if the account's group is suspected to be down.
+func (p *Pool) ifFunded(account common.Address, value uint256.Int, then func()) (isAsked bool) {
+	if value.IsZero() {
+		then()
+		return true
+	} else if _, isAbsent := p.fetcher.Absent(account); isAbsent {
+		return false
+	}
+	key, end := entry.Key{Address: account, Kind: entry.Balance}, p.log.Head.Position
+	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&key, end)}, func() {
+		known := p.cache.Look(&key, p.cache.Tag(&key))
+		if known.Witnessed && known.Witness.AsOf >= end && !value.Gt(new(uint256.Int).SetBytes(known.Witness.Value[:])) {
+			then()
+		}
+	})
+	return true
 }
 
 // isContending is false for a job whose end no price can change any more.
@@ -464,11 +525,11 @@ func (p *Pool) bidSoon(j *job) {
 
 func (p *Pool) dueBids() (due []protocol.Bid) {
 	p.originals.herald.Tell(p.clock.Now(), func(j *job) bool {
-		if j.state == ended || !p.isContending(j) {
+		if j.state == ended || !p.isContending(j) || !p.isInTime(j) {
 			return false
 		}
 		price := j.price()
-		due = append(due, protocol.Bid{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, FeeCap: price.FeeCap.Bytes(), Tip: price.Tip.Bytes()})
+		due = append(due, protocol.Bid{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, FeeCap: price.FeeCap.Bytes(), Tip: price.Tip.Bytes(), Value: j.tx.Value.Bytes()})
 		return true
 	})
 	return due
@@ -487,7 +548,12 @@ func (p *Pool) hearBid(bid *protocol.Bid) {
 		switch {
 		case !p.isContending(j):
 		case heard.Replaces(j.price()):
-			p.outbid(j, protocol.RefuseReplaced(bid.Hash))
+			refusal := protocol.RefuseReplaced(bid.Hash)
+			p.ifFunded(bid.Sender, *new(uint256.Int).SetBytes(bid.Value), func() {
+				if j.state != ended && p.isContending(j) {
+					p.outbid(j, refusal)
+				}
+			})
 		case j.price().Replaces(heard): // that gateway may not have had its job when it heard of this one
 			j.hasBid = false
 			p.bidSoon(j)
@@ -495,11 +561,12 @@ func (p *Pool) hearBid(bid *protocol.Bid) {
 	}
 }
 
-// yieldsToRival reports whether a job is to let a later one with the same price go first. Which of the two has the shorter way
+// yieldsToRival reports whether a job is to let a dearer one go first, or a later one with the same price. Which of the two has the shorter way
 // to the log must not decide that. The job stays, and runs if the rival is refused or has to wait for a group that is down (P5).
 func (p *Pool) yieldsToRival(j *job) bool {
 	return j.exposure == unsent && j.sender.jobs.Len() > 1 && slices.ContainsFunc(j.sender.jobs.At(j.tx.Nonce), func(rival *job) bool {
-		return rival.rank > j.rank && rival.outbid == nil && !p.needsAbsentGroup(rival)
+		isPreferred := rival != j && cmp.Or(rival.price().Compare(j.price()), cmp.Compare(rival.rank, j.rank)) > 0
+		return isPreferred && rival.outbid == nil && !p.needsAbsentGroup(rival)
 	})
 }
 

@@ -110,6 +110,7 @@ type Bid struct {
 	Sender      common.Address
 	Nonce       uint64
 	FeeCap, Tip []byte // big-endian
+	Value       []byte // likewise. It replaces nothing unless its sender has that
 }
 
 // A LateArrival tells of a transaction that has joined a gateway's backlog, or has been turned away.

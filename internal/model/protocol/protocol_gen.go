@@ -1442,13 +1442,14 @@ func (z BackupNote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendBytes(o, (z.Sender)[:])
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendBytes(o, z.FeeCap)
 	o = msgp.AppendBytes(o, z.Tip)
+	o = msgp.AppendBytes(o, z.Value)
 	return
 }
 
@@ -1460,8 +1461,8 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
@@ -1489,13 +1490,18 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tip")
 		return
 	}
+	z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bid) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.FeeCap) + msgp.BytesPrefixSize + len(z.Tip)
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.FeeCap) + msgp.BytesPrefixSize + len(z.Tip) + msgp.BytesPrefixSize + len(z.Value)
 	return
 }
 
