@@ -79,5 +79,5 @@ The bug is now planted in a network without forerunners, where three runs caught
 Between these, the scenarios `storm`, `pairs`, `shared-lanes` and `sick` had each broken promises of waits on crowded cores. With seed 91001, which the first three had failed, each passed once on eight cores that had only one other test beside them. Only [bug 570](bug-570-a-chain-that-relays-have-pruned.md) was traced of those failures.
 
 **`40a6b0c1`.** Of about 5,000 simulated seeds, one failed: `weft-lab sim --trace --seed 4514`. During a group's outage a sound forerunner skipped eight entries, which the simulation allows only in storms. The checks of outcomes before that one had passed, so it costs a fallback and no wrong answer.
-**It is not traced, and has no marked test.** Our guess is a writer that is older than the 5 s for which a forerunner keeps its runs, since that run has a gap of as long before its last retries.
+It was [bug 576](bug-576-a-forerunner-ran-settled-failures.md).
 A second run of the same code was stopped after two minutes, to correct this page.

@@ -10,7 +10,8 @@
 // A Forerunner keeps only the last few seconds, and has one remedy for all that can go wrong: it starts again, from the next batch.
 // It does so after a gap in its batches, when a settlement differs from its own run, and when its cores are far behind.
 // An entry that needs a writer from before the start is skipped, and its settlement then gives its outputs to the entries that follow.
-// Nor is an entry run that is settled before its turn comes. So a forerunner that lags has less to do, and catches up.
+// Nor is an entry run that is settled before its turn comes, unless it may have written code, which no settlement tells.
+// So a forerunner that lags has less to do, and catches up.
 //
 // It is a step function. Its driver reads the log as a Cursor says, has any goroutine Decode each batch, and gives the batches to Take, in order.
 // After each step it calls Flush, and it steps again no later than the time that Flush returns. See journal/forerunners.md.

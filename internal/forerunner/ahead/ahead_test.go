@@ -247,6 +247,42 @@ func TestAnEntryThatIsSettledBeforeItsTurnIsNotRun(t *testing.T) {
 	}
 }
 
+// Bug 576. Each link claims to write its contract's code, and reads that from the link before.
+func TestSettledFailuresThatClaimCodeAreNotRun(t *testing.T) {
+	authorizes := entry.NewDelegations(false, []entry.Authorization{{}})
+	for delegations, want := range map[entry.Delegations]protocol.RunState{"": skipped, authorizes: done} {
+		b := newBench(t, 1<<20)
+		var settlements []entry.Settlement
+		for p := range entry.Position(3) {
+			e := b.call(1, counter, p)
+			e.Claims[1].Write, e.Claims[1].Writer, e.GasClaim = true, p, 21_001
+			settlements, e.Delegations = append(settlements, b.settlement(p+1, 0)), delegations
+		}
+		b.call(1, nil, 3).Claims[1].Writer = 3
+		b.read(settlements...)
+		b.work()
+		b.expect(want, want, want, done)
+		b.expectCount(4, 1)
+	}
+}
+
+// Bug 576. The first entry's run takes six seconds.
+func TestAnEntryThatIsForgottenBeforeItsTurnGivesWhatItsSettlementTells(t *testing.T) {
+	b := newBench(t, 1<<20)
+	b.call(1, counter, 0)
+	b.call(1, counter, 1).Claims[1].Write = true
+	b.read(b.settlement(2, 1))
+	b.Flush()
+	b.workers[0].Next(func() {})
+	b.pass(4 * time.Second)
+	b.call(1, counter, 2)
+	b.read()
+	b.pass(2 * time.Second)
+	b.workers[0].Run(b.executor)
+	b.work()
+	b.expectCount(3, 3)
+}
+
 func TestItDropsItsRunsOnceASettlementDiffers(t *testing.T) {
 	for _, comesDuringTheRun := range []bool{false, true} {
 		b := newBench(t, 1<<20)

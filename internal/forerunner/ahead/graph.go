@@ -231,17 +231,25 @@ func (g *graph) settle(n *node, s *entry.Settlement) bool {
 	e := n.job.work.Entry
 	tellsAll := e.IsStep() || !s.IsBare() && e.Claims.AreAllWrites(s.Outputs)
 	if n.stage != stuck && !tellsAll {
+		// Authorizations take effect even if the call fails. Nothing else of a failed call writes code.
+		if hasOutputs := !s.IsBare() && len(s.Outputs) > 0; hasOutputs && s.Verdict != entry.Committed && !e.Delegations.HasAuthorizations() {
+			n.job.failure = new(*s)
+		}
 		return false
 	}
 	g.end(n, effectsIn(s, e.Claims))
 	return true
 }
 
-// giveUp ends an entry that has left the window, and so will never be given its settlement.
+// giveUp ends an entry that has left the window, with as much as its settlement tells, if that has come.
 func (g *graph) giveUp(n *node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !n.isTaken() && n.stage != final {
+	switch {
+	case n.isTaken() || n.stage == final:
+	case n.settlement != nil:
+		g.end(n, effectsIn(n.settlement, n.job.work.Entry.Claims))
+	default:
 		g.end(n, effects{})
 	}
 }

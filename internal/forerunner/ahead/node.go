@@ -80,6 +80,9 @@ type job struct {
 	inputs  []input        // one for each stamped writer, and for the sender's previous attempt
 	mostGas uint64         // that it can take of a core for light entries, and never 0
 
+	// failure is its settlement, if that lacks only keys of code, and the entry has left those as they were. It then needs its inputs, and no run.
+	failure *entry.Settlement
+
 	kind   uint64 // of its call
 	checks evm.Checks
 
@@ -133,6 +136,19 @@ func effectsIn(s *entry.Settlement, claims entry.Claims) effects {
 	for i, value := range entry.Unpack(s.Outputs, len(claims)) {
 		told.changes = append(told.changes, entry.Change{Key: claims[i].Key, After: value})
 	}
+	return told
+}
+
+// effectsOfFailure takes a job that has a failure, and has gathered its inputs.
+func (j *job) effectsOfFailure() effects {
+	claims := j.work.Entry.Claims
+	told := effectsIn(j.failure, claims)
+	for i := range claims {
+		if claims[i].Write && claims[i].Kind == entry.Code {
+			told.changes = append(told.changes, entry.Change{Key: claims[i].Key, After: j.work.Inputs[i]})
+		}
+	}
+	told.code = j.work.Code
 	return told
 }
 

@@ -185,6 +185,11 @@ func (w *Worker) draft(x Executor, n *node) (_ stage, gas uint64) {
 	if !j.gather() {
 		return stuck, 0
 	}
+	if j.failure != nil {
+		n.effects, w.packed = j.effectsOfFailure(), append(w.packed, n)
+		n.told.Store(uint32(protocol.RunSkipped))
+		return final, 0
+	}
 	var budget uint64
 	if !n.isHeavy {
 		budget = lightGas
