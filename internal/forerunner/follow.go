@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"weft.dev/weft/internal/forerunner/ahead"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -26,10 +28,21 @@ const (
 	pieceBytes  = 32 << 10
 	piecesAhead = 16
 	retryPause  = 100 * time.Millisecond
+	// Only so many forerunners read the leader, so that its work does not grow with the network. A finisher asks no more than that.
+	leaderReaders = protocol.AskedForerunners
+	// A forerunner asks who leads once in askLeaderEvery. Until then the old leader gives it the log, as a follower.
+	askLeaderEvery = 250 * time.Millisecond
 )
 
 // follow gives the log to the core, from its newest batch on, until the context ends or the log has rules that this binary does not know.
 func (f *forerunner) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel()
+	if f.env.Self.Role == cluster.Forerunner {
+		watcher.Go(func() { f.watchLeader(ctx) })
+	}
 	for cursor := (*ahead.Cursor)(nil); ctx.Err() == nil; wait.For(ctx, retryPause) {
 		head, err := f.env.Network.Latest(ctx)
 		if err != nil {
@@ -48,14 +61,37 @@ func (f *forerunner) follow(ctx context.Context) error {
 	return nil
 }
 
-// sources returns the relays. A forerunner that one of them carries asks that one first, which takes no trip and no link.
+// watchLeader keeps the network's guess of the leader fresh.
+func (f *forerunner) watchLeader(ctx context.Context) {
+	for range wait.Every(ctx, askLeaderEvery) {
+		_, _ = f.env.Network.Latest(ctx) // it fails only when the context ends, or the node must stop
+	}
+}
+
+// sources returns the relays, the best first.
+//
+// For a forerunner that a relay carries, that is its own, which takes no trip and no link. For a forerunner node it is the leader's:
+// a finisher hears of a position no sooner than the leader has it, so no other machine's slowness then delays a second run.
 func (f *forerunner) sources() []*peers.Member {
 	relays := f.env.Network.Relays()
-	own := slices.IndexFunc(relays, func(m *peers.Member) bool { return m.Name == f.env.Self.Name })
-	if own < 0 {
+	best := slices.IndexFunc(relays, func(m *peers.Member) bool { return m.Name == f.env.Self.Name })
+	if f.readsLeader() {
+		best = slices.Index(relays, f.env.Network.Leader())
+	}
+	if best < 0 {
 		return relays
 	}
-	return slices.Concat(relays[own:own+1], relays[:own], relays[own+1:])
+	return slices.Concat(relays[best:best+1], relays[:best], relays[best+1:])
+}
+
+func (f *forerunner) readsLeader() bool {
+	earlier := 0
+	for _, m := range f.env.Network.Forerunners() {
+		if m.Name < f.env.Self.Name {
+			earlier++
+		}
+	}
+	return f.env.Self.Role == cluster.Forerunner && earlier < leaderReaders
 }
 
 // tail returns nil once no relay has news, since the log may then have gone back.

@@ -41,6 +41,9 @@ func (f *forerunner) export() {
 	}
 	gauge("position", "The last position that it has read.", func(s status) float64 { return float64(s.last.Position) })
 	gauge("kept_bytes", "Memory of the entries and runs that it keeps.", func(s status) float64 { return float64(s.keptBytes) })
+	f.env.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weft_forerunner_log_wait_seconds_total", Help: "The part of the sum of its lag in which it had yet to get the entries.",
+	}, func() float64 { return f.status().LogWait.Seconds() })
 	counter := func(name, help string, count func(status) uint64) {
 		f.env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_forerunner_" + name + "_total", Help: help}, func() float64 { return float64(count(f.status())) })
 	}

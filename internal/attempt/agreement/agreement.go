@@ -2,7 +2,7 @@
 //
 // The caller opens a Case for an entry, and later begins it, as a rule with a run of its own. A Panel then gathers other runs:
 //
-//   - from two forerunners, which it asks as soon as the case is open. They take their inputs from the log and from themselves;
+//   - from forerunners, which it asks as soon as the case is open. They take their inputs from the log and from themselves;
 //   - if those are absent, late or not enough, from any node, which gets the caller's inputs. See protocol.Rerun.
 //
 // It goes on until two runs agree, so a difference is decided by a third. That outcome counts once the caller knows its own inputs
@@ -77,7 +77,7 @@ type Case struct {
 	isDisputed bool
 
 	expected    []*link // the forerunners that it waits for
-	expecting   [3]*link
+	expecting   [protocol.AskedForerunners]*link
 	isOverdue   bool // so it no longer waits only for those
 	hasInputs   bool // the caller has had them
 	hasRecalled bool // it has asked forerunners that agree for their outcome

@@ -10,15 +10,12 @@ import (
 	"weft.dev/weft/internal/platform/step"
 )
 
-// Open asks two forerunners for their runs, or three if the caller wants inputs, since that takes two answers. So one that freezes costs nothing.
+// Open asks three forerunners for their runs. So two that are slow cost nothing, or one if the caller wants inputs, since that takes two answers.
 // It returns how many it waits for. A forerunner that is behind is asked only now and then, and no case waits for it.
 //
 // A case need not be opened before it begins.
 func (p *Panel) Open(c *Case) (expected int) {
-	now, wanted := p.clock.Now(), 2
-	if c.Detail != protocol.SumOnly {
-		wanted = 3
-	}
+	now, wanted := p.clock.Now(), protocol.AskedForerunners
 	c.expected = c.expecting[:0]
 	for _, l := range p.forerunners {
 		switch {

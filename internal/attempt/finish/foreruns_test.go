@@ -78,6 +78,21 @@ func TestOneFrozenForerunnerOfThreeCostsNothing(t *testing.T) {
 	}
 }
 
+func TestTwoFrozenForerunnersOfThreeCostNothingToACallThatHasItsInputs(t *testing.T) {
+	n := start(t, 1, 1)
+	n.addForerunners(3)
+	n.forerunners[0].isFrozen, n.forerunners[1].isFrozen = true, true
+	d := n.nodes[0]
+	for i := range 20 {
+		a := d.call(i, nil)
+		n.pass(roundTrips)
+		d.logs(a, i+1)
+	}
+	if counts := d.Counts.Agreement; counts.Reruns > 0 {
+		t.Errorf("%+v", counts)
+	}
+}
+
 // The writer's node is alive, and only behind. A finisher that had never counted on forerunners would wait for it.
 func TestAWriterIsSoonBorrowedOnceForerunnersHaveStopped(t *testing.T) {
 	n := start(t, 1, 2)

@@ -56,6 +56,8 @@ type Counts struct {
 	Heavy   uint64 // those of them that it has run on the cores for heavy entries
 	Skipped uint64 // those that it could not run
 	Late    uint64 // those that were settled, or forgotten, before their turn
+	// LogWait is for how long questions have waited for their entries to be read. The rest of their wait is for cores.
+	LogWait time.Duration
 
 	// It has started again so often, because
 	Gaps        uint64 // a batch did not follow the one before
@@ -157,7 +159,7 @@ func (f *Forerunner) Flush() time.Duration {
 	for _, isHeavy := range f.graph.hire() {
 		f.world.Execute(newWorker(f.graph, f.config.Codes, isHeavy))
 	}
-	return min(f.questions.answer(f.window, now), f.window.dueAt(keepFor))
+	return min(f.questions.answer(f.window, now, &f.Counts), f.window.dueAt(keepFor))
 }
 
 // collect takes the entries that workers have returned, and those that have ended without a run.

@@ -19,7 +19,10 @@ const (
 
 // Ask has a later Flush answer a request, as protocol.Runs describes. The reply's bytes must not be changed.
 func (f *Forerunner) Ask(request *protocol.RunsRequest, reply func(*protocol.RunsReply)) {
-	q := &question{wanted: request.Wanted, reply: reply, dueAt: f.clock.Now()}
+	q := &question{wanted: request.Wanted, reply: reply, askedAt: f.clock.Now(), dueAt: f.clock.Now()}
+	for _, want := range q.wanted {
+		q.unread = max(q.unread, want.Position)
+	}
 	if f.questions.awaited < mostAwaited {
 		q.dueAt += protocol.RunsPatience
 	}
@@ -35,7 +38,10 @@ type questions struct {
 type question struct {
 	wanted []protocol.WantedRun
 	reply  func(*protocol.RunsReply)
-	dueAt  time.Duration
+
+	askedAt, dueAt time.Duration
+	// unread is the last of the positions, until that has been read. Then it is 0.
+	unread entry.Position
 	// known counts the first of wanted, up to one that is pending.
 	known    int
 	hasNews  bool          // any of wanted has ceased to be pending
@@ -43,10 +49,14 @@ type question struct {
 }
 
 // answer answers the questions that are due, and returns when the next is.
-func (qs *questions) answer(w *window, now time.Duration) (next time.Duration) {
+func (qs *questions) answer(w *window, now time.Duration, counts *Counts) (next time.Duration) {
 	next = step.Never
 	open := qs.open[:0]
 	for _, q := range qs.open {
+		if q.unread != 0 && (q.unread <= w.last() || now >= q.dueAt) {
+			q.unread = 0
+			counts.LogWait += now - q.askedAt
+		}
 		if again := q.look(w, now); q.known < len(q.wanted) && now < q.dueAt {
 			open, next = append(open, q), min(next, q.dueAt, again)
 			continue

@@ -22,6 +22,8 @@ const (
 	RunsPatience = 50 * time.Millisecond
 	// MostRuns bounds the positions of one request.
 	MostRuns = 4096
+	// A finisher asks AskedForerunners about each entry. It needs one answer, or two if it lacks inputs, and takes the first that come.
+	AskedForerunners = 3
 )
 
 // A RunsRequest names saved positions, in any order.

@@ -134,16 +134,16 @@ func TestAForerunnerKeepsItsRunsWhileTheLogStandsStill(t *testing.T) {
 }
 
 // A finisher hears of a position one trip after the leader has saved it, and its question takes another.
-// By then a forerunner has the entry, if it reads a sequencer. A relay between them adds a trip, unless it carries the forerunner.
+// By then a forerunner has the entry, if it reads the leader, or is carried by a relay that reads a follower.
 func TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow(t *testing.T) {
 	if clocktest.Run(t, TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow) {
 		return
 	}
 	const trip, payments = 2 * time.Millisecond, 300
-	for shape, late := range map[cluster.Shape]time.Duration{
-		{Sequencers: 3, Gateways: 1, Forerunners: 2}:            0,
-		{Sequencers: 3, Gateways: 1, Forerunners: 2, Relays: 1}: trip,
-		{Sequencers: 3, Gateways: 1, Relays: 2}:                 0,
+	for _, shape := range []cluster.Shape{
+		{Sequencers: 3, Gateways: 1, Forerunners: 2},
+		{Sequencers: 3, Gateways: 1, Forerunners: 2, Relays: 1},
+		{Sequencers: 3, Gateways: 1, Relays: 2},
 	} {
 		c := nodetest.New(t, shape)
 		c.File.SimulatedRTTMicros = 2 * trip.Microseconds()
@@ -169,7 +169,7 @@ func TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow(t *testing.T) {
 		paying.Wait()
 		client.Close()
 		for _, n := range cluster.Forerunners(c.File.Nodes) {
-			if lag := meanLag(t, n); !(lag < (late + trip/2).Seconds()) {
+			if lag := meanLag(t, n); !(lag < (trip / 2).Seconds()) {
 				t.Errorf("in %+v, finishers wait %.1f ms for %s", shape, 1e3*lag, n.Name)
 			}
 		}
