@@ -6,6 +6,7 @@ import (
 
 	"weft.dev/weft/internal/attempt/rerun"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -45,6 +46,7 @@ type link struct {
 	open       step.FIFO[*call] // the light ones, oldest first. Only the first is sure to be unanswered
 	openGas    [weights]uint64  // of all that are unanswered
 	usual      time.Duration    // that a light request takes
+	speed      detector.Speed   // of those too, with its stalls
 	answeredAt time.Duration
 	// isSilent means that it has answered nothing for longer than a request may take. It is sent nothing until it does, which bounds what waits for it.
 	isSilent bool
@@ -97,6 +99,7 @@ func (l *link) hear(c *call, now time.Duration, hasFailed bool) {
 	c.isAnswered, l.answeredAt, l.isSilent = true, now, false
 	if l.openGas[c.weight] -= c.gas; c.weight == light && !hasFailed {
 		l.usual += (min(now-c.sentAt, 2*l.usual+firstPause) - l.usual) / 16 // one stall must not pass for the usual
+		l.speed.Add(now, now-c.sentAt)
 	}
 	for l.open.Len() > 0 && l.open.Peek().isAnswered {
 		l.open.Pop()

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/fair"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/step"
@@ -159,14 +160,19 @@ func (p *Panel) choose(c *Case) *link {
 	return p.first(c, func(l *link) bool { return l.Machine == home })
 }
 
-// first returns the first node that fits, keeps up, and has yet to be asked.
-func (p *Panel) first(c *Case, fits func(*link) bool) *link {
+// first returns the first node that fits, keeps up, and has yet to be asked, unless a later one of its role is clearly faster.
+func (p *Panel) first(c *Case, fits func(*link) bool) (best *link) {
+	now := p.clock.Now()
 	for _, l := range p.runners {
-		if p.keepsUp(l, weightOf(c.Gas)) && !slices.Contains(c.asked, l) && fits(l) {
-			return l
+		if best != nil && l.role != best.role {
+			break
+		}
+		isBetter := best == nil || detector.IsClearlySlower(best.speed.Expected(now), l.speed.Expected(now))
+		if isBetter && p.keepsUp(l, weightOf(c.Gas)) && !slices.Contains(c.asked, l) && fits(l) {
+			best = l
 		}
 	}
-	return nil
+	return best
 }
 
 // addTo asks for the outcome too, unless the only other run has one, or is going to.

@@ -24,6 +24,7 @@ type stage struct {
 	roster *Roster
 	// answer returns a node's checksum. With neither that nor an error, the node stays silent.
 	answer    func(node string, isHeavy bool) (uint64, error)
+	delay     func(node string) time.Duration // of its reruns, if set
 	suspects  []string
 	standoffs []Standoff
 }
@@ -63,7 +64,11 @@ func (s *stage) Rerun(node string, request *protocol.RerunRequest, done func(*pr
 	sum, err := s.answer(node, len(request.Wanted) > 0 && request.Wanted[0].Entry.GasClaim == heavyGas)
 	if sum != 0 || err != nil {
 		runs := slices.Repeat([]protocol.Forerun{{State: protocol.RunDone, Sum: sum}}, len(request.Wanted))
-		s.clock.After(time.Millisecond, func() { done(&protocol.RerunReply{Runs: runs}, err) })
+		takes := time.Millisecond
+		if s.delay != nil {
+			takes += s.delay(node)
+		}
+		s.clock.After(takes, func() { done(&protocol.RerunReply{Runs: runs}, err) })
 	}
 }
 
@@ -247,5 +252,25 @@ func TestOneClientsHeavyRerunsHoldUpNoOthers(t *testing.T) {
 	c := begin(2)
 	if s.pass(5 * time.Millisecond); c.Agreed == nil {
 		t.Error("it waits behind the first client's")
+	}
+}
+
+func TestRerunsLeaveANodeThatLosesHalfItsTime(t *testing.T) {
+	const stop, cases = 30 * time.Millisecond, 2000
+	for _, crowded := range []string{"b-gateway", "c-gateway"} { // one is the favourite
+		s, asked := newStage(onB(right, nil), "a-gateway", "b-gateway", "c-gateway", "d-relay"), map[string]int{}
+		s.delay = func(node string) time.Duration {
+			if asked[node]++; node == crowded {
+				return max(stop-s.clock.Now()%(2*stop), 0)
+			}
+			return 0
+		}
+		for range cases {
+			s.begin(lightGas, right, "")
+			s.pass(5 * time.Millisecond)
+		}
+		if asked[crowded] > cases/10 || asked["d-relay"] > 0 {
+			t.Errorf("while %s was crowded, %d cases went to %v", crowded, cases, asked)
+		}
 	}
 }

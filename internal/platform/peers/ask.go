@@ -57,7 +57,10 @@ func (q *question[Request, Reply]) start(members []*Member) {
 		return
 	}
 	q.members, q.list = members[:min(len(members), maxAsked)], listOf(members)
-	hedges.earn()
+	if hedges.earn(); q.isPrompt {
+		promptHedges.earn()
+		q.began, q.patience = now(), members[0].network.promptPatience()
+	}
 	q.advance()
 }
 
@@ -72,6 +75,8 @@ type question[Request, Reply any] struct {
 	patience time.Duration
 
 	prunedIsFinal bool
+	isPrompt      bool  // see prompt.go. It then sets its own patience
+	began         int64 // if so
 
 	mu      sync.Mutex
 	done    func(*Reply, error) // nil once called
@@ -162,6 +167,8 @@ func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
 		isWorse = next < 0 || q.members[next].State() == detector.Healthy
 	}
 	switch waited := time.Duration(q.delays+1) * q.patience; {
+	case q.isPrompt && promptHedges.spend():
+		return true
 	case silence < q.patience: // it is probably waiting, as the next would, for the same entry
 		return q.delays >= maxDelays && (isWorse || hedges.spend())
 	case isWorse || min(silence, waited) >= lostAfter:
@@ -172,6 +179,11 @@ func (q *question[Request, Reply]) mayOvertake(m *Member) bool {
 
 // pick returns the first of the healthiest members that have yet to be asked in this round, or -1.
 func (q *question[Request, Reply]) pick() int {
+	if q.isPrompt {
+		if i := fastest(q.members, q.open|q.failed|q.gone); i >= 0 {
+			return i
+		}
+	}
 	best, bestState := -1, detector.Down
 	for i, m := range q.members {
 		if (q.open|q.failed|q.gone)&(1<<i) != 0 {
@@ -188,11 +200,14 @@ func (q *question[Request, Reply]) pick() int {
 
 func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, reply *Reply, err error) {
 	q.mu.Lock()
+	if q.open &^= 1 << i; q.isPrompt && err == nil {
+		q.members[i].timed(sent)
+	}
 	if q.done == nil {
 		q.mu.Unlock()
 		return
 	}
-	if q.open &^= 1 << i; q.members[i].endsTool(err) {
+	if q.members[i].endsTool(err) {
 		q.finish(nil, err)
 		return
 	}
@@ -203,9 +218,9 @@ func (q *question[Request, Reply]) answered(i int, earlier uint64, sent int64, r
 	switch code {
 	case 0:
 		q.members[i].served()
-		for j, m := range q.members {
+		for j := range q.members {
 			if earlier&q.open&(1<<j) != 0 {
-				m.network.health.step(func(t *detector.Table, now time.Duration) { t.Overtaken(now, &m.row) })
+				q.overtaken(j)
 			}
 		}
 		fallthrough

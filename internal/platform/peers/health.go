@@ -11,10 +11,11 @@ import (
 	"weft.dev/weft/internal/platform/wait"
 )
 
-// health drives the process's one detector.Table. The lock also guards each member's row, and is never held during a call of a Peer.
+// health drives the process's one detector.Table. The lock also guards each member's row, speed and dialedAt, and is never held during a call of a Peer.
 type health struct {
 	mu    sync.Mutex
 	table detector.Table
+	all   detector.Speed // of all machines together
 
 	ownWait atomic.Int64
 }
@@ -36,7 +37,10 @@ func (n *Network) OwnWait() time.Duration { return time.Duration(n.health.ownWai
 type observer Member
 
 func (m *observer) Dialing() {
-	m.network.health.step(func(t *detector.Table, now time.Duration) { t.Dialing(now, &m.row) })
+	m.network.health.step(func(t *detector.Table, now time.Duration) {
+		t.Dialing(now, &m.row)
+		m.dialedAt = now
+	})
 }
 
 func (m *observer) Heard(report detector.Report) {

@@ -29,6 +29,9 @@ type Member struct {
 	sought  atomic.Bool  // it is being asked whether it leads
 	row     detector.Row // see health
 
+	speed    *detector.Speed // its machine's, or its own if the whole network is on one
+	dialedAt time.Duration
+
 	witnesses witnessCalls
 
 	detour      atomic.Pointer[rpc.Peer] // nil unless only that has answered lately
@@ -145,11 +148,19 @@ func (n *Network) SetNodes(nodes []cluster.Node) {
 	defer n.update.Unlock()
 	old := n.directory.Load()
 	d := &directory{byName: map[string]*Member{}, roles: map[cluster.Role][]*Member{}, groups: map[entry.Group][]*Member{}, archives: map[entry.Group][]*Member{}}
+	speeds, isOneMachine := map[string]*detector.Speed{}, (&cluster.File{Nodes: nodes}).OnOneMachine()
+	for _, m := range old.all {
+		speeds[m.Machine()] = m.speed
+	}
 	for _, node := range nodes {
 		m := old.byName[node.Name]
 		if m == nil || m.Node != node {
 			m = &Member{Node: node, network: n, forTool: n.self == string(cluster.Operator), Peer: n.newPeer(node, n.tls)}
 			m.Peer.Observer = (*observer)(m)
+			if m.speed = speeds[node.Machine()]; m.speed == nil || isOneMachine {
+				m.speed = new(detector.Speed)
+				speeds[node.Machine()] = m.speed
+			}
 			if node.Role == cluster.Sequencer || node.Role == cluster.Relay || node.Role == cluster.History {
 				m.Peer.Proof = &n.furthest.encoded
 			}

@@ -16,7 +16,7 @@ type witnessCall struct {
 	done  func(*protocol.WitnessReply, error)
 }
 
-// witnessCalls are those that wait for the next write to a group's first host.
+// witnessCalls are those that wait for the next write to one host.
 type witnessCalls struct {
 	mu    sync.Mutex
 	calls []witnessCall
@@ -30,20 +30,21 @@ type witnessCalls struct {
 func (n *Network) Witness(ctx context.Context, group entry.Group, wants []protocol.Want, prompt bool, done func(*protocol.WitnessReply, error)) {
 	hosts := n.Hosts(group)
 	if !prompt || len(hosts) == 0 {
-		n.askWitnesses(ctx, group, []witnessCall{{wants, done}}, len(wants))
+		n.askWitnesses(ctx, group, []witnessCall{{wants, done}}, len(wants), false)
 		return
 	}
-	gathered := &hosts[0].witnesses
+	first := hosts[max(fastest(hosts, 0), 0)]
+	gathered := &first.witnesses
 	if isFirst := gathered.add(witnessCall{wants, done}); !isFirst {
 		return
 	}
-	hosts[0].Peer.BeforeWrite(func() {
+	first.Peer.BeforeWrite(func() {
 		for calls := gathered.take(); len(calls) > 0; {
 			count, keys := 1, len(calls[0].wants)
 			for ; count < len(calls) && keys+len(calls[count].wants) <= limits.Claims; count++ {
 				keys += len(calls[count].wants)
 			}
-			n.askWitnesses(ctx, group, calls[:count], keys)
+			n.askWitnesses(ctx, group, calls[:count], keys, true)
 			calls = calls[count:]
 		}
 	})
@@ -64,7 +65,7 @@ func (w *witnessCalls) take() (calls []witnessCall) {
 }
 
 // askWitnesses makes one request of calls that have so many keys in all.
-func (n *Network) askWitnesses(ctx context.Context, group entry.Group, calls []witnessCall, keys int) {
+func (n *Network) askWitnesses(ctx context.Context, group entry.Group, calls []witnessCall, keys int, prompt bool) {
 	request := &protocol.WitnessRequest{Wants: calls[0].wants}
 	if placed := n.Placement(); len(calls) > 1 || len(placed.Placements()) > 0 {
 		request.Wants = make([]protocol.Want, 0, keys)
@@ -77,7 +78,8 @@ func (n *Network) askWitnesses(ctx context.Context, group entry.Group, calls []w
 			want.After = max(want.After, since)
 		}
 	}
-	Go(ctx, n.Hosts(group), protocol.Witness, request, Patience, func(got *protocol.WitnessReply, err error) {
+	q := &question[protocol.WitnessRequest, protocol.WitnessReply]{ctx: ctx, method: protocol.Witness, request: request, patience: Patience, isPrompt: prompt}
+	q.done = func(got *protocol.WitnessReply, err error) {
 		if err == nil && len(got.Witnesses) != keys {
 			err = errors.New("a host gave the wrong number of witnesses")
 		}
@@ -94,5 +96,6 @@ func (n *Network) askWitnesses(ctx context.Context, group entry.Group, calls []w
 			call.done(&protocol.WitnessReply{Witnesses: rest[:len(call.wants)], Watermark: got.Watermark}, nil)
 			rest = rest[len(call.wants):]
 		}
-	})
+	}
+	q.start(n.Hosts(group))
 }
