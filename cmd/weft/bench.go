@@ -131,6 +131,7 @@ func loadCommand(b *benchFlags) *cobra.Command {
 	f.DurationVar(&b.Patience, "patience", b.Patience, "give up on the transactions in flight when no receipt has come for this long")
 	f.DurationVar(&b.ResendAfter, "resend-after", 0, "the clients' time-out: give up a request that has had no answer for so long, and send it again (0: never)")
 	f.IntVar(&b.ResendRate, "resend-rate", 0, "slow the resends of refused transactions to about so many a second in all (0: each at least once a second)")
+	f.StringVar((*string)(&b.Balance), "balance", string(b.Balance), "which gateway gets each transaction: in-turn, least-outstanding (the one with the fewest open calls) or by-sender")
 	f.IntVar(&b.Sockets, "sockets", b.Sockets, "WebSockets to each endpoint")
 	f.BoolVar(&b.Sync, "sync", false, "on a node that is not Weft, wait in eth_sendRawTransactionSync instead of watching blocks")
 	f.BoolVar(&b.BlockReceipts, "block-receipts", false, "on a node that is not Weft, fetch the receipts by block; quicker on geth, slower on anvil")

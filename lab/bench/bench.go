@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/ops/verify"
 	"weft.dev/weft/internal/platform/sockets"
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Load    workload.Config
 	RPC     []string
 	Sockets int // to each endpoint
+	// Balance chooses each transaction's gateway. The default is the hardest for the network: a slow gateway keeps its share, and each sender's nonces are spread over all.
+	Balance pipe.Balance
 	// Network, if set, carries those sockets in place of TCP. Other generators can't share it.
 	Network sockets.Network
 	// Sync uses eth_sendRawTransactionSync even on a node that is not Weft, and so times the receipt itself. The difference was not measured.
@@ -87,7 +90,7 @@ func (c *Config) network() sockets.Network { return cmp.Or(c.Network, sockets.TC
 func Defaults() Config {
 	return Config{
 		Load:    workload.Config{Workload: "steady", Rate: 1000, Duration: 10 * time.Second, Senders: 100_000, Contracts: 1000, OldSlots: 1_000_000},
-		Sockets: 4, Patience: time.Minute, StateChecks: 100_000, MeasureR: true, Progress: io.Discard,
+		Sockets: 4, Balance: pipe.InTurn, Patience: time.Minute, StateChecks: 100_000, MeasureR: true, Progress: io.Discard,
 		Subscribers: Subscribers{Matching: 0.1, PerSocket: 10},
 	}
 }
@@ -129,6 +132,8 @@ func (c *Config) validate(rates []float64) error {
 		return errors.New("several rates do not go with a split, an event, a watch, a time to start, a second phase or a live check")
 	case s.Count < 0 || s.Count > 0 && (s.Matching < 0 || s.Matching > 1 || s.PerSocket < 1):
 		return errors.New("subscribers need a count that is not negative, a matching share from 0 to 1, and at least one to a socket")
+	case !slices.Contains([]pipe.Balance{"", pipe.InTurn, pipe.LeastOutstanding, pipe.BySender}, c.Balance):
+		return fmt.Errorf("the balance must be %s, %s or %s", pipe.InTurn, pipe.LeastOutstanding, pipe.BySender)
 	case c.ResendAfter != 0 && c.ResendAfter < time.Millisecond:
 		return errors.New("the time after which to resend must be at least a millisecond")
 	case c.Window > 0 && c.Load.ThenFor > 0:
@@ -260,7 +265,7 @@ func (b *bench) loadEach(ctx context.Context, plan *workload.Plan, rates []float
 				return loads, err
 			}
 		}
-		report := &Report{Load: load, Window: b.Window, ResendAfter: b.ResendAfter, CallRate: b.Calls}
+		report := &Report{Load: load, Window: b.Window, Balance: b.Balance, ResendAfter: b.ResendAfter, CallRate: b.Calls}
 		r, err := b.load(ctx, plan, stream.Next, joined, by, report)
 		if err != nil {
 			return loads, err

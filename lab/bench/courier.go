@@ -31,7 +31,8 @@ type flight struct {
 	index, previous int
 	at              time.Duration
 	attack          bool
-	only            bool // its sender sends nothing else, so a refusal can be left at that
+	only            bool   // its sender sends nothing else, so a refusal can be left at that
+	sender          uint32 // a part of its address
 	hash            common.Hash
 	params          []byte
 
@@ -173,7 +174,7 @@ func (c *courier) try(f *flight) {
 			}
 		}
 	}
-	client.Go(method, f.params, c.timeouts.watch(f, done))
+	client.GoFrom(f.sender, method, f.params, c.timeouts.watch(f, done))
 }
 
 func (c *courier) takeReceipt(f *flight, result []byte, err error) {

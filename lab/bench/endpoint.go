@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ func dial(ctx context.Context, config *Config) (*endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	client.Balance = config.Balance
 	var chainID hexutil.Uint64
 	if err := client.CallContext(ctx, &chainID, "eth_chainId"); err != nil {
 		return nil, fmt.Errorf("eth_chainId: %w", err)
@@ -97,7 +99,7 @@ func (e *endpoint) sign(batch []*workload.Drawn) []*flight {
 	for i, raw := range workload.SignAll(batch, e.chainID, e.gasPrice) {
 		d, params := batch[i], append(make([]byte, 0, 2*len(raw)+paramsRoom), `["0x`...)
 		flights[i] = &flight{
-			index: d.Index, previous: d.Previous, at: d.At, attack: d.Attack, only: d.Only,
+			index: d.Index, previous: d.Previous, at: d.At, attack: d.Attack, only: d.Only, sender: binary.LittleEndian.Uint32(d.From.Address[:]),
 			hash: crypto.Keccak256Hash(raw), params: append(hex.AppendEncode(params, raw), `"]`...),
 		}
 	}

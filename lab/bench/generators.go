@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"weft.dev/weft/internal/platform/wait"
+	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/workload"
 )
 
@@ -43,6 +44,7 @@ type (
 		GiveUpPast  time.Duration
 		Calls       float64 // this generator's
 		Continues   bool    // the last load, at another rate
+		Balance     pipe.Balance
 	}
 	readiness struct{ Error string }
 	signal    struct {
@@ -139,7 +141,7 @@ func (b *bench) recruit(ctx context.Context, load workload.Config, continues boo
 			return nil, fmt.Errorf("only %d of %d generators have come: %w", i, g.Count, err)
 		}
 		joined = append(joined, newLink(ctx, conn))
-		a := assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast, b.Calls / float64(g.Count), continues}
+		a := assignment{load, share{i, g.Count}, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast, b.Calls / float64(g.Count), continues, b.Balance}
 		if err := joined[i-1].Encode(a); err != nil {
 			return nil, err
 		}
@@ -297,6 +299,7 @@ func (b *joiner) joinOnce(ctx context.Context, addr string) (assigned bool, err 
 	}
 	a.Load.Cache = b.Load.Cache
 	b.Load, b.Patience, b.ResendRate, b.ResendAfter, b.GiveUpPast = a.Load, a.Patience, a.ResendRate, a.ResendAfter, a.GiveUpPast
+	b.Balance = a.Balance
 	b.sayf("generator %d of %d for %s with seed %d", a.Share.Index+1, a.Share.Of, a.Load.Workload, a.Load.Seed)
 	ahead, err := b.prepareShare(ctx, a)
 	if err != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/ops/verify"
+	"weft.dev/weft/lab/bench/pipe"
 	"weft.dev/weft/lab/probe"
 	"weft.dev/weft/lab/workload"
 )
@@ -23,7 +25,8 @@ const resendLagLimit Millis = 500
 type Report struct {
 	Load      workload.Config `json:"load"`
 	StartUnix float64         `json:"startUnix"`
-	// These three are as in Config.
+	// These four are as in Config.
+	Balance     pipe.Balance  `json:"balance,omitempty"`
 	Window      int           `json:"window,omitempty"`
 	ResendAfter time.Duration `json:"resendAfterNs,omitempty"`
 	CallRate    float64       `json:"callRate,omitempty"`
@@ -211,6 +214,7 @@ func (r *Report) PrintLoad(w io.Writer) {
 	r.printUsage(w)
 	line := labelled(w)
 	line("offered", "%s at %.0f tx/s for %v, with seed %d", r.Load.Workload, r.Load.Rate, r.Load.Duration, r.Load.Seed)
+	line("balance", "%s", cmp.Or(r.Balance, pipe.InTurn))
 	line("load", "%d transactions, %d reverted, %.0f Mgas/s, at most %v ms between receipts", r.Waits.Count, r.Reverted, r.GasPerSecond/1e6, r.LongestGap)
 	line("waits", "%.0f tx/s, %v; p99 in the worst second %v ms", r.Rate, r.Waits, r.WorstP99)
 	line("seconds", "%s", r.describeSeconds())

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -38,11 +39,28 @@ type transport interface {
 	start(method string, params []byte, done Done) bool
 	// gathering reports whether another call would leave in the same write as the last.
 	gathering() bool
+	isUp() bool
 }
+
+// A Balance is a way to choose each call's endpoint. The zero value is InTurn.
+type Balance string
+
+const (
+	// InTurn gives each endpoint the same share, whatever becomes of it.
+	InTurn Balance = "in-turn"
+	// LeastOutstanding chooses the one with the fewest open calls, as a load balancer can.
+	LeastOutstanding Balance = "least-outstanding"
+	// BySender keeps each sender at one endpoint while that is up, as clients do that hold their own connections.
+	BySender Balance = "by-sender"
+)
 
 // Client calls a set of equivalent endpoints.
 type Client struct {
-	transports []transport
+	// Balance may be set before any call is open.
+	Balance Balance
+
+	transports []transport    // that with index i goes to endpoint i % len(open)
+	open       []atomic.Int64 // calls, by endpoint. Only LeastOutstanding counts them
 	turn       atomic.Uint64
 	close      context.CancelFunc
 }
@@ -53,7 +71,7 @@ func Dial(ctx context.Context, network sockets.Network, urls []string, socketsEa
 		return nil, errors.New("no endpoint to call")
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	c := &Client{close: cancel}
+	c := &Client{close: cancel, open: make([]atomic.Int64, len(urls))}
 	for range socketsEach {
 		for _, url := range urls {
 			rest, isHTTP := strings.CutPrefix(url, "http")
@@ -82,15 +100,52 @@ func (c *Client) Close() { c.close() }
 // It calls done once, perhaps before returning.
 func (c *Client) Go(method string, params []byte, done Done) {
 	n, turn := uint64(len(c.transports)), c.turn.Load()
-	if t := c.transports[turn%n]; t.gathering() && t.start(method, params, done) {
+	if t := c.transports[turn%n]; t.gathering() && c.start(turn%n, method, params, done) {
 		return
 	}
+	if c.Balance == LeastOutstanding {
+		c.turn.Store(c.beforeLeastOutstanding(turn))
+	}
 	for range n {
-		if c.transports[c.turn.Add(1)%n].start(method, params, done) {
+		if c.start(c.turn.Add(1)%n, method, params, done) {
 			return
 		}
 	}
 	done(nil, ErrBroken)
+}
+
+// GoFrom is Go for a call that has a sender, whose number should be evenly spread.
+func (c *Client) GoFrom(sender uint32, method string, params []byte, done Done) {
+	if c.Balance != BySender || !c.start(uint64(sender)%uint64(len(c.transports)), method, params, done) {
+		c.Go(method, params, done)
+	}
+}
+
+// beforeLeastOutstanding returns the turn before the next one whose endpoint has the fewest open calls, of those that are up.
+func (c *Client) beforeLeastOutstanding(turn uint64) uint64 {
+	endpoints, best, least := uint64(len(c.open)), turn, int64(math.MaxInt64)
+	for next := turn + 1; next <= turn+endpoints; next++ {
+		if open := c.open[next%endpoints].Load(); open < least && c.transports[next%uint64(len(c.transports))].isUp() {
+			best, least = next-1, open
+		}
+	}
+	return best
+}
+
+func (c *Client) start(index uint64, method string, params []byte, done Done) bool {
+	if c.Balance != LeastOutstanding {
+		return c.transports[index].start(method, params, done)
+	}
+	open := &c.open[index%uint64(len(c.open))]
+	open.Add(1)
+	started := c.transports[index].start(method, params, func(result []byte, err error) {
+		open.Add(-1)
+		done(result, err)
+	})
+	if !started {
+		open.Add(-1)
+	}
+	return started
 }
 
 // patience is how long CallContext goes on: enough for a whole network to restart.

@@ -29,6 +29,8 @@ func newPoster(ctx context.Context, network sockets.Network, url string) *poster
 
 func (p *poster) gathering() bool { return false }
 
+func (p *poster) isUp() bool { return true }
+
 func (p *poster) start(method string, params []byte, done Done) bool {
 	select {
 	case p.slots <- struct{}{}:

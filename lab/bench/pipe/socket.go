@@ -65,6 +65,12 @@ func (s *socket) gathering() bool {
 	return len(s.unsent) > 0 && len(s.unsent) < maxGathered
 }
 
+func (s *socket) isUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending != nil
+}
+
 func (s *socket) start(method string, params []byte, done Done) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
