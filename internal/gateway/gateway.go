@@ -45,6 +45,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	pipeline := submit.New(ctx, env, runner, meter)
 	backend := ethapi.New(env.Cluster, env.Network, runner, pipeline, installed, env.Metrics)
 	backend.Disclosures.Serve(env.Server)
+	backend.ServeStreams(ctx, env)
 	engine := calls.Engine{Backend: backend}
 	replayer := traces.Replayer{Engine: engine}
 	api, err := backend.API(calls.Namespaces(engine), traces.Namespaces(replayer), explorer.Namespaces(replayer))

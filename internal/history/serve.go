@@ -103,6 +103,7 @@ func (h *historian) serve() {
 		}
 		return h.block(ctx, request)
 	})
+	handle(h, protocol.Stretch, inTurn(large, h.stretch))
 	handle(h, protocol.Logs, inTurn(large, h.events))
 	handle(h, protocol.RunEntries, helper(h.env.Cluster.ChainID, h.library))
 	protocol.SealThrough.Handle(h.env.Server, func(_ context.Context, request *protocol.BlockRequest) (*protocol.None, error) {
@@ -194,6 +195,34 @@ func (h *historian) events(ctx context.Context, request *protocol.LogsRequest) (
 		last = page.Next - 1
 	}
 	return page, cmp.Or(h.audit.await(ctx, stretch{max(request.First, 1), last}), h.catalog.Undisputed(request.First, last))
+}
+
+// stretch states each entry's inputs in its settlement, also those that the log's own left out.
+func (h *historian) stretch(ctx context.Context, request *protocol.StretchRequest) (*protocol.StretchReply, error) {
+	cutter := request.Cutter()
+	first := cutter.Next()
+	var unaudited error
+	err := h.catalog.Linked().EachIn(ctx, first, max(first, min(request.Furthest(), h.catalog.End().Last)), func(r *segment.Record) bool {
+		if unaudited = h.audit.awaitRecord(ctx, r); unaudited != nil {
+			return false
+		}
+		h.env.FollowRules(r.Entry.Rules)
+		note := settlementOf(r)
+		note.Position = r.Entry.Position
+		for i, input := range r.Work().Inputs {
+			if r.Entry.Claims[i].Writer != 0 {
+				note.Inputs = entry.AppendValue(note.Inputs, i, &input)
+			}
+		}
+		cutter.Add(r.Entry.PackAlone(), 0, note)
+		return !cutter.IsFull()
+	})
+	reply := cutter.Reply()
+	if reply.Last < first { // otherwise the next request meets the failure
+		return nil, cmp.Or(err, unaudited)
+	}
+	reply.IsFull = true // the relays have the rest
+	return reply, h.catalog.Undisputed(first, reply.Last)
 }
 
 // statePart runs an entry again, since a record does not keep what it wrote.

@@ -31,6 +31,7 @@ func (r *Relay) serve() {
 	logstream.Serve(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)
 	protocol.Settlements.Handle(s, r.settlements)
+	protocol.Stretch.Handle(s, r.stretch)
 	protocol.Find.Handle(s, r.find)
 	protocol.Holds.Handle(s, r.holds)
 	protocol.Block.Handle(s, r.block)

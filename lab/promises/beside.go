@@ -71,7 +71,7 @@ func (j *judge) addOwn(s *story, body, receipt *Call) bool {
 	if !j.right("P1", receipt.Ended, 0 < position && position <= j.end() && j.log[position-1].story == nil, "its position is another's, or in no block, so nothing more is judged: %v", receipt) {
 		return false
 	}
-	p := &place{j.log[position-1].block, position, body.answer(), receipt.answer(), s}
+	p := &place{j.log[position-1].block, position, body.answer(), receipt.answer(), s, nil}
 	j.log[position-1], j.places[s.Hash()], s.place = p, p, p
 	j.right("B2", receipt.Ended, p.isNamedByAll(position+1-p.block.first), "it, its body or a log names another place: %v", receipt)
 	j.right("R3", body.Ended, describes(p.body, s), "it has other contents than were sent: %v", body)

@@ -102,6 +102,10 @@ func TestOrdersExpireAmidFaults(t *testing.T) {
 	kept(t, performed(t, must(chosen("deadlines"))[0], 1, options{clients: clients{scale: 0.3}}))
 }
 
+func TestStreamsResumeWhileGatewaysAreKilled(t *testing.T) {
+	kept(t, performed(t, must(chosen("streams"))[0], 1, options{clients: clients{scale: 0.3}}))
+}
+
 func TestUploadsBringAGroupAndAnEarlierTimeBack(t *testing.T) {
 	kept(t, performed(t, must(chosen("uploads"))[0], 1, options{clients: clients{scale: 0.5}}))
 }

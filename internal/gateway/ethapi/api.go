@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/share"
+	"weft.dev/weft/internal/gateway/stream"
 	"weft.dev/weft/internal/gateway/subscriptions"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
@@ -56,6 +57,7 @@ type Backend struct {
 	pipeline    Pipeline
 	filters     *filters.Registry
 	hub         *subscriptions.Hub
+	streams     *stream.Hub
 	large       *share.Turns
 	Work        *share.Work
 	fresh       freshReceipts

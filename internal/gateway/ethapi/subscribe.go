@@ -17,14 +17,16 @@ import (
 // subscribe is eth_subscribe.
 func (b *Backend) subscribe(ctx context.Context, params []gjson.Result) (feed jsonrpc.Feed, err error) {
 	switch kind := params[0].Str; {
-	case kind == "newHeads" && len(params) > 1 && params[1].Type != gjson.Null, kind == "logs" && len(params) > 2:
+	case kind == "newHeads" && len(params) > 1 && params[1].Type != gjson.Null, (kind == "logs" || kind == "transactions") && len(params) > 2:
 		err = jsonrpc.Errorf(jsonrpc.InvalidParams, "too many arguments for a %s subscription", kind)
 	case kind == "newHeads":
 		feed, err = b.subscribeToHeads(ctx)
 	case kind == "logs":
 		feed, err = b.subscribeToLogs(ctx, params[1:])
+	case kind == "transactions":
+		feed, err = b.subscribeToTransactions(ctx, params[1:])
 	default:
-		err = jsonrpc.Errorf(jsonrpc.NoSuchMethod, "no %.40q subscription: there are logs and newHeads", kind)
+		err = jsonrpc.Errorf(jsonrpc.NoSuchMethod, "no %.40q subscription: there are logs, newHeads and transactions", kind)
 	}
 	if errors.Is(err, subscriptions.ErrNoRoom) {
 		err = jsonrpc.Errorf(jsonrpc.LimitExceeded, "%v", err)

@@ -54,6 +54,22 @@ func CallCounter(ctx context.Context) func(calls int) {
 	return func(calls int) { c.calls.ReserveN(time.Now(), min(calls, c.calls.Burst())) }
 }
 
+// BytesPerEvent of a PacedFeed count as one event.
+const BytesPerEvent = 32 << 10
+
+// BytePacer returns a function that waits until the context's client may have so many bytes of a PacedFeed. Each call counts as one event at least.
+func BytePacer(ctx context.Context) func(ctx context.Context, bytes int) {
+	c, _ := ctx.Value(clientKey{}).(*client)
+	return func(ctx context.Context, bytes int) {
+		for ; c != nil && bytes > 0 && ctx.Err() == nil; bytes -= BytesPerEvent {
+			if _, err := c.await(ctx, maxThrottled); errors.Is(err, errOverRate) {
+				wait.For(ctx, maxThrottled)
+				bytes += BytesPerEvent
+			}
+		}
+	}
+}
+
 // await takes one event from the allowance, and returns how long it had to wait for that. It fails if that would be longer than patience.
 func (c *client) await(ctx context.Context, patience time.Duration) (time.Duration, error) {
 	if c.events == nil {

@@ -36,6 +36,12 @@ type Feed interface {
 	Close()
 }
 
+// A PacedFeed waits for its BytePacer before it has an event. So its events don't count one by one, and its client's rate never ends it.
+type PacedFeed interface {
+	Feed
+	PacesItself()
+}
+
 // A sharedFeed counts what waits for all the feeds of one connection together, to tell which is furthest behind.
 type sharedFeed interface{ ReadOn(connection any) }
 
@@ -181,9 +187,13 @@ func (p *dispatcher) send(d *delivery, patience time.Duration) (throttled time.D
 	if err != nil || len(events) == 0 {
 		return 0, err
 	}
+	_, isPaced := d.feed.(PacedFeed)
 	for _, event := range events {
-		waited, err := p.from.await(p.socket.ctx, patience-throttled)
-		throttled += waited
+		if !isPaced {
+			var waited time.Duration
+			waited, err = p.from.await(p.socket.ctx, patience-throttled)
+			throttled += waited
+		}
 		if err != nil || d.removed.Load() {
 			return throttled, err
 		}

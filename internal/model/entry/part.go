@@ -76,12 +76,18 @@ func (p *Part) AddSummed(b *PackedBatch, i int, sum RecordSum) {
 func (p *Part) AddSettlement(s PackedSettlement, withOutputs bool) {
 	if !withOutputs {
 		if note, err := s.UnpackNote(); err == nil { // a malformed settlement goes as it is, and UnpackPart refuses it
-			note.Outputs = nil
-			p.buffer = note.AppendPacked(p.buffer[:0])
-			s = p.buffer
+			p.AddNote(note)
+			return
 		}
 	}
 	p.Data = packing.AppendBytes(append(p.Data, settlementItem), s)
+}
+
+// AddNote adds a settlement without its Outputs.
+func (p *Part) AddNote(note Settlement) {
+	note.Outputs = nil
+	p.buffer = note.AppendPacked(p.buffer[:0])
+	p.AddSettlement(p.buffer, true)
 }
 
 // UnpackPart decodes a Part's Data, and shares no memory with it. The settlements have no Groups.

@@ -113,6 +113,18 @@ func (v *View) Cut(request *protocol.FollowRequest, part *entry.Part) (watermark
 	return max(request.After, v.Head.Position), v.failure
 }
 
+// Packed returns the entry at a position as the log had it, and so none that was spared from pruning.
+func (v *View) Packed(p entry.Position) (_ *entry.PackedBatch, i int, _ error) {
+	switch {
+	case p > v.Head.Position:
+		return nil, 0, beyond("position", p, v.Head.Position)
+	case p < v.Eras[0].First:
+		return nil, 0, pruned("position", p, v.Eras[0].First)
+	}
+	b, i := v.packed(p)
+	return b, i, v.failure
+}
+
 // packedOrSpared is Entry, as an element of a batch.
 func (v *View) packedOrSpared(p entry.Position) (_ *entry.PackedBatch, i int, _ error) {
 	if e := v.sparedEntry(p); e != nil {
