@@ -7,9 +7,11 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math/big"
 	"time"
@@ -82,32 +84,35 @@ func (f *follower) read(url string) error {
 		options["addresses"] = named
 	}
 	err = errors.Join(conn.SetReadDeadline(f.until), conn.WriteMessage(websocket.TextMessage, testnet.Request("eth_subscribe", "transactions", options)))
-	for err == nil && !f.isDone() {
-		var text []byte
-		if _, text, err = conn.ReadMessage(); err == nil {
-			err = f.take(gjson.ParseBytes(text))
+	for text := new(bytes.Buffer); err == nil && !f.isDone(); text.Reset() {
+		var frame io.Reader
+		if _, frame, err = conn.NextReader(); err != nil {
+			break
+		}
+		if _, err = text.ReadFrom(frame); err == nil {
+			err = f.take(gjson.Parse(text.String()))
 		}
 	}
 	return err
 }
 
 func (f *follower) take(frame gjson.Result) error {
-	message := frame.Get("params.result")
-	if !message.Exists() {
+	after := frame.Get("params.result.after")
+	if !after.Exists() {
 		if failure := frame.Get("error"); failure.Exists() {
 			return errors.New(failure.Raw)
 		}
 		return nil
 	}
-	last, isWhole := f.through, testnet.Quantity(message.Get("after")) == f.through
-	for _, tx := range message.Get("transactions").Array() {
-		position := testnet.Quantity(tx.Get("position"))
+	last, isWhole := f.through, testnet.Quantity(after) == f.through
+	for _, field := range frame.Get("params.result.transactions.#.position").Array() {
+		position := testnet.Quantity(field)
 		last, isWhole = position, isWhole && position > last
 		f.transactions++
 	}
-	f.through, f.bytes = testnet.Quantity(message.Get("through")), f.bytes+len(frame.Raw)
+	f.through, f.bytes = testnet.Quantity(frame.Get("params.result.through")), f.bytes+len(frame.Raw)
 	if !isWhole || last > f.through {
-		return fmt.Errorf("%w: %.200s", errBroken, message.Raw)
+		return fmt.Errorf("%w: %.200s", errBroken, frame.Raw)
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ func TestEachReleasesNetworkOpensUnchanged(t *testing.T) {
 		n.expectAnswers(stored.LastBlock)
 		n.expectProofs(stored.LastBlock)
 		n.expectAnExplorer()
+		n.expectAStream()
 		n.Operate("verify")
 		for _, node := range n.File.Nodes {
 			if log := n.Log(node.Name); strings.Contains(log, "nothing confirms its store") || strings.Contains(log, "topic="+string(protocol.TopicUnaudited)) {
