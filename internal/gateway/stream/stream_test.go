@@ -168,6 +168,10 @@ func TestStreamsShareTheirPagesAndNobodyAsksOnceAllAreClosed(t *testing.T) {
 		time.Sleep(time.Second)
 		l.locked(func() { l.asked = 0 })
 		time.Sleep(time.Minute)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.Hub.mu.Lock()
+		defer l.Hub.mu.Unlock()
 		if l.madePositions != 5000 || l.asked != 0 || len(l.pages) != 0 || l.bytes != 0 || l.memory.Held("client") != 0 {
 			t.Errorf("%d positions were made. Afterwards it asked %d times, and kept %d pages and %d bytes", l.madePositions, l.asked, len(l.pages), l.memory.Held("client"))
 		}
