@@ -76,6 +76,7 @@ type Case struct {
 	// isDisputed means that it has had runs that differ.
 	isDisputed bool
 
+	openedAt    time.Duration
 	expected    []*link // the forerunners that it waits for
 	expecting   [protocol.AskedForerunners]*link
 	isOverdue   bool // so it no longer waits only for those

@@ -16,7 +16,7 @@ import (
 // A case need not be opened before it begins.
 func (p *Panel) Open(c *Case) (expected int) {
 	now, wanted := p.clock.Now(), protocol.AskedForerunners
-	c.expected = c.expecting[:0]
+	c.openedAt, c.expected = now, c.expecting[:0]
 	for _, l := range p.forerunners {
 		switch {
 		case wanted == 0, c.Detail == protocol.SumOnly && p.isCallers(c, l):
@@ -33,7 +33,7 @@ func (p *Panel) Open(c *Case) (expected int) {
 }
 
 func (p *Panel) runsAhead(l *link, now time.Duration) bool {
-	return l.isUp() && !l.isBehind(now) && l.lag(now) <= p.caller.Patience()+protocol.RunsPatience
+	return l.isUp() && !l.isBehind(now) && l.lag(now) <= p.caller.Patience()+silentAfter
 }
 
 func (l *link) mayBeProbed(now time.Duration) bool {
@@ -55,7 +55,7 @@ func (p *Panel) HasForerunners() bool {
 func (p *Panel) Probe(position entry.Position) {
 	for _, l := range p.forerunners {
 		if !l.isPrompt() && l.mayBeProbed(p.clock.Now()) {
-			l.want(&Case{Position: position, isVoided: true}, protocol.SumOnly)
+			l.want(&Case{Position: position, isVoided: true, openedAt: p.clock.Now()}, protocol.SumOnly)
 		}
 	}
 }
@@ -146,20 +146,28 @@ func (p *Panel) askForerunner(l *link, wanted []protocol.WantedRun, cases []*Cas
 		if l.hear(sent, now, hasFailed); hasFailed {
 			reply = &protocol.RunsReply{Runs: slices.Repeat([]protocol.Forerun{{State: protocol.RunSkipped}}, len(cases))}
 		}
-		switch {
-		case hasFailed || reply.IsCold:
-			l.behindAt = now
-		case now-sent.sentAt > p.caller.Patience():
-			if slices.ContainsFunc(cases, (*Case).isLight) { // heavy runs may rightly take long, and hold up no light one
-				l.noteLate(now)
-			}
-		case slices.ContainsFunc(reply.Runs, func(r protocol.Forerun) bool { return r.State == protocol.RunDone }):
-			l.behindAt = 0
+		if hasFailed || reply.IsCold {
+			l.isLate, l.behindAt = true, now
+		} else {
+			p.judgeSpeed(l, now-sent.sentAt, cases, reply.Runs)
 		}
 		for i, c := range cases {
 			p.takeForerun(c, l, wanted[i].Detail, &reply.Runs[i])
 		}
 	})
+}
+
+// judgeSpeed takes a forerunner's answer, and how long that took.
+func (p *Panel) judgeSpeed(l *link, took time.Duration, cases []*Case, runs []protocol.Forerun) {
+	now, patience := p.clock.Now(), p.caller.Patience()
+	if took > patience && slices.ContainsFunc(cases, (*Case).isLight) { // heavy runs may rightly take long, and hold up no light one
+		l.noteLate(now)
+	}
+	for i, c := range cases {
+		if runs[i].State == protocol.RunDone {
+			l.noteRun(now-c.openedAt, patience)
+		}
+	}
 }
 
 func (p *Panel) takeForerun(c *Case, l *link, detail protocol.Detail, run *protocol.Forerun) {

@@ -55,3 +55,35 @@ func TestAHeavyRunThatForerunnersNeverMakeIsRerun(t *testing.T) {
 		t.Errorf("%+v is agreed, with %+v", c.Agreed, c.Second)
 	}
 }
+
+// laggingForerunners have each run a while after its position, which counts milliseconds.
+type laggingForerunners struct {
+	*stage
+	lag time.Duration
+}
+
+func (s laggingForerunners) Runs(node string, request *protocol.RunsRequest, done func(*protocol.RunsReply, error)) {
+	var last entry.Position
+	for _, wanted := range request.Wanted {
+		last = max(last, wanted.Position)
+	}
+	slowForerunners{s.stage, time.Duration(last)*time.Millisecond + s.lag}.Runs(node, request, done)
+}
+
+func TestInputsAreWaitedForUnlessForerunnersAreFarBehind(t *testing.T) {
+	const ms = time.Millisecond
+	for lag, want := range map[time.Duration]bool{25 * ms: true, 45 * ms: true, 90 * ms: true, 190 * ms: true, 400 * ms: false} {
+		s := newStage(onB(right, nil), "a-gateway", "b-forerunner", "c-forerunner")
+		s.panel = New(&s.clock, laggingForerunners{s, lag}, s, 0)
+		s.panel.Roster()
+		hasKeptThem := true
+		for s.clock.Now() < 2*time.Second {
+			s.panel.Open(&Case{Position: entry.Position(s.clock.Now() / ms), Gas: lightGas, Detail: protocol.WithInputs})
+			s.pass(51 * ms)
+			hasKeptThem = hasKeptThem && s.panel.HasForerunners()
+		}
+		if hasKeptThem != want {
+			t.Errorf("with forerunners that are %v late, it has kept them: %t", lag, hasKeptThem)
+		}
+	}
+}

@@ -16,9 +16,17 @@ const (
 	longestPause = time.Second
 	// A node whose run was wrong is not asked for shunFor. By then it is in quarantine, unless it is spared.
 	shunFor = 10 * time.Second
-	// No case waits for a late forerunner's checksum. But it is still asked, until it has only been late for behindAfter: to do without its inputs sends steady calls
-	// to the lane, when cores are often short already. So this outlasts a pause of either node, and the few trips in which pools slow down an overloaded chain.
+
+	// The remedy for a slow forerunner grows with its slowness, and so does the remedy's cost:
+	//
+	//   - It is late if it takes more than the caller's patience. No case then waits for its checksum, and other nodes make reruns.
+	//   - It is behind if it is late, and has given no run within behindAfter for as long again. No case then waits for its inputs either.
+	//
+	// To do without those sends steady calls to the lane, which takes longer than that, and voids attempts. So behindAfter outlasts
+	// a pause of either node, and the few trips in which pools slow down an overloaded chain.
 	behindAfter = 250 * time.Millisecond
+	// A live forerunner answers within RunsPatience. One that takes silentAfter more than the caller's patience is as good as behind.
+	silentAfter = 2 * protocol.RunsPatience
 )
 
 // A node runs light and heavy reruns on different cores, so each weight has its own line and its own window.
@@ -56,7 +64,8 @@ type link struct {
 	pause, probeAt time.Duration
 
 	// These are a forerunner's.
-	behindAt time.Duration // 0 unless it has been late, down or cold, and given no prompt answer since
+	isLate   bool          // it has been late, down or cold, and has given no prompt run since
+	behindAt time.Duration // 0 unless it is late, and has given no useful run since
 	wanted   []protocol.WantedRun
 	wanting  []*Case // for each of those
 }
@@ -71,11 +80,23 @@ type call struct {
 
 func (l *link) isUp() bool { return l.pause == 0 && !l.isSilent }
 
-func (l *link) isPrompt() bool { return l.behindAt == 0 }
+func (l *link) isPrompt() bool { return !l.isLate }
 
 func (l *link) isBehind(now time.Duration) bool { return l.behindAt != 0 && now >= l.behindAt }
 
-func (l *link) noteLate(now time.Duration) { l.behindAt = cmp.Or(l.behindAt, now+behindAfter) }
+func (l *link) noteLate(now time.Duration) {
+	l.isLate, l.behindAt = true, cmp.Or(l.behindAt, now+behindAfter)
+}
+
+// noteRun takes the time from a case's opening to the forerunner's run of it.
+func (l *link) noteRun(took, patience time.Duration) {
+	if took <= patience {
+		l.isLate = false
+	}
+	if took <= max(behindAfter, patience) {
+		l.behindAt = 0
+	}
+}
 
 // lag returns how long its oldest unanswered request has taken.
 func (l *link) lag(now time.Duration) time.Duration {

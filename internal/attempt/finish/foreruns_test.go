@@ -107,6 +107,21 @@ func TestAWriterIsSoonBorrowedOnceForerunnersHaveStopped(t *testing.T) {
 	reader.logs(a, 2)
 }
 
+func TestTheLeaderIsSeldomAskedForInputsWhileForerunnersAreOnlyLate(t *testing.T) {
+	n := start(t, 1, 2)
+	n.addForerunners(2)
+	n.runTakes = 100 * time.Millisecond
+	n.nodes[0].call(0, nil)
+	n.pass(roundTrips)
+	n.runTakes, n.forerunners[0].isBehind, n.forerunners[1].isBehind = 0, true, true
+	reader := n.nodes[1]
+	a := reader.call(1, nil)
+	n.pass(150 * time.Millisecond)
+	if reader.logs(a, 2); reader.questions > 10 || reader.Counts.Borrowed > 0 {
+		t.Errorf("%+v, and %d questions", reader.Counts, reader.questions)
+	}
+}
+
 // The writer's finisher never settles it.
 func TestInputsFromTwoForerunnersNeedNoSettlement(t *testing.T) {
 	n := start(t, 1, 2)

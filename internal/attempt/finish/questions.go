@@ -70,9 +70,23 @@ func (f *Finisher) answer(q *question, output protocol.Output) {
 		case f.isOverdue(q, output):
 			f.borrowSource(q, &f.Counts.TimeOuts)
 		}
-		f.questions = append(f.questions, *q)
+		f.askAgain(*q)
 	case !q.hasBorrowed:
 		f.borrowSource(q, &f.Counts.Untold)
+	}
+}
+
+// askAgain spares the leader while forerunners are only late. The writer is then likely to be waiting for them too.
+func (f *Finisher) askAgain(q question) {
+	ask := func() {
+		if !q.result.isFinal.Load() {
+			f.questions = append(f.questions, q)
+		}
+	}
+	if q.attempt.wasForetelling && f.panel.HasForerunners() {
+		f.clock.After(f.log.Overdue()/2, ask)
+	} else {
+		ask()
 	}
 }
 
