@@ -1,11 +1,11 @@
 // What an exchange's back end does with viem. exchange_test.go starts the network and runs this file.
 import assert from 'node:assert/strict'
-import { describe, it } from 'node:test'
+import { before, describe, it } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createPublicClient, createWalletClient, http, pad, toHex, webSocket } from 'viem'
-import { mnemonicToAccount } from 'viem/accounts'
+import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { foundry as chain } from 'viem/chains'
-import { run } from './tools/tools.js'
+import { failure, run } from './tools/tools.js'
 
 const { WEFT: weft, WEFT_DIR: dir } = process.env
 const urls = process.env.WEFT_RPCS.split(',')
@@ -52,5 +52,54 @@ describe('the stream', () => {
     await deposit(7, 300n)
     await until(() => credited.length >= 3)
     assert.deepEqual(credited, [[addresses[7], 100n], [addresses[19_999], 200n], [addresses[7], 300n]])
+  })
+})
+
+describe('a team', () => {
+  const walletAt = (url) => createWalletClient({ account: privateKeyToAccount(generatePrivateKey()), chain, transport: http(url, { retryCount: 0 }) })
+  const refusal = async (sent) => (await failure(sent)).details
+  let team
+
+  before(async () => {
+    const output = await run(weft, ['team', 'add', 'venue', '--dir', dir])
+    team = walletAt(`${urls[0]}/?key=${output.trim()}`)
+    await run(weft, ['team', 'set', 'anonymous', '--gas', '0', '--dir', dir])
+  })
+
+  it('pays for one user, whatever that calls, and for no stranger', { timeout }, async () => {
+    const [user, stranger] = [walletAt(urls[0]), walletAt(urls[0])]
+    const { address } = user.account
+    const until = Math.floor(Date.now() / 1000) + 3600
+    const sponsor = (...params) => team.request({ method: 'weft_sponsorSender', params })
+    const call = (from) => from.sendTransactionSync({ to: account.address })
+
+    assert.match(await refusal(sponsor(address, 50_000, Date.now())), /until must be in Unix seconds/)
+    assert.match(await refusal(sponsor(address, -1, until)), /invalid argument 1/)
+    assert.match(await refusal(sponsor(address, 50_000)), /missing value for required argument 2/)
+    assert.match(await refusal(user.request({ method: 'weft_sponsorSender', params: [address, 50_000, until] })), /API key/)
+
+    assert.equal(await sponsor(address, 50_000, toHex(until)), true)
+    assert.match(await refusal(call(stranger)), /quota exceeded/)
+    await call(user)
+    await call(user)
+    assert.match(await refusal(call(user)), /quota exceeded/)
+    let quota
+    while ((quota = await team.request({ method: 'weft_quota' })).senders[0].used < 42_000) await sleep(50)
+    assert.deepEqual(quota.senders, [{ address: address.toLowerCase(), gas: 50_000, used: 42_000, until }])
+    assert.equal(quota.total.gas, 42_000)
+  })
+
+  it('pays for EIP-7702 wallets that call only its contracts', { timeout }, async () => {
+    const deploy = async (code) => (await team.sendTransactionSync({ data: `0x60${toHex(code.length / 2, { size: 1 }).slice(2)}8060095f395ff3${code}` })).contractAddress
+    const calls = (to) => `5f5f5f5f5f73${to.slice(2)}5af150`
+    const [shop, other] = [await deploy('00'), await deploy('00')]
+    await team.request({ method: 'weft_sponsor', params: [shop] })
+    async function sendThrough(code) {
+      const user = walletAt(urls[0])
+      const authorizationList = [await user.signAuthorization({ contractAddress: await deploy(code), executor: 'self' })]
+      return user.sendTransactionSync({ to: user.account.address, authorizationList })
+    }
+    assert.equal((await sendThrough(calls(shop) + calls(shop))).status, 'success')
+    assert.match(await refusal(sendThrough(calls(shop) + calls(other))), /quota exceeded/)
   })
 })

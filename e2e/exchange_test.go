@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/lab/testnet"
 )
 
-func TestAnExchangeFollowsItsDeposits(t *testing.T) {
+func TestAnExchangeFollowsDepositsAndSponsorsUsers(t *testing.T) {
 	needClients(t)
 	t.Parallel()
 	dependOn(t, ".", "tools")

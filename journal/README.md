@@ -86,6 +86,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Deadlines, replacement, and refusals that say whether they are final](deadlines-and-replacement.md)
 - [A reason for every wait](a-reason-for-every-wait.md): `weft_status` and `weft_hotKeys`.
 - [A stream that keeps up](a-stream-that-keeps-up.md): every transaction with its changes, from any position.
+- [Sponsoring one user](sponsoring-one-user.md), and wallets that batch their calls.
 - [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.

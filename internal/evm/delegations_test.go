@@ -120,3 +120,28 @@ func TestAnAuthorizationIsExpectedToBeValidUnlessItsNonceIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestARunNotesWhomAWalletItselfCalls(t *testing.T) {
+	p, tw := program.New, newTwins(t)
+	many := p()
+	for i := range 2 * MostWalletCalls {
+		many.Call(nil, 100+i, 0, 0, 0, 0, 0).Op(vm.POP)
+	}
+	for name, c := range map[string]struct {
+		wallet *program.Program
+		want   int
+	}{
+		"not what its callee calls": {p().Call(nil, a, 0, 0, 0, 0, 0).Call(nil, a, 0, 0, 0, 0, 0), 1},
+		"nor what it only reads":    {p().StaticCall(nil, a, 0, 0, 0, 0), 0},
+		"but what a library calls":  {p().DelegateCall(nil, a, 0, 0, 0, 0), 1},
+		"and what it creates":       {p().Call(nil, a, 0, 0, 0, 0, 0).Create2(nil, 0), 2},
+		"and that there are many":   {many, MostWalletCalls + 1},
+	} {
+		state := newMemory(p().Call(nil, nobody, 0, 0, 0, 0, 0), c.wallet)
+		state.values[entry.Key{Address: sender, Kind: entry.Code}] = entry.PointerTo(b)
+		msg := &Message{From: sender, To: &sender, Gas: 5_000_000, Delegations: entry.NewDelegations(true, nil)}
+		if r := tw.run(Env{}, msg, state, 0); len(r.WalletCalls) != c.want || r.Err != nil {
+			t.Errorf("%s: got %v, %v", name, r.WalletCalls, r.Err)
+		}
+	}
+}

@@ -93,6 +93,9 @@ type Result struct {
 	FailedFrames int
 	Output       []byte
 	Logs         []entry.Log
+	// WalletCalls has the other accounts that the sender's own code has called or created, if the transaction is to its sender.
+	// It ends once it has more than MostWalletCalls. It only says who pays, and decides no outcome.
+	WalletCalls []common.Address
 	// Accesses is in order of first use, and includes those of reverted frames.
 	Accesses []Access
 	Code     [][]byte // deployed, and still there at the end
@@ -153,7 +156,7 @@ func (m *Machine) renew() {
 	m.meter.world = &m.world
 	m.evm = vm.NewEVM(vm.BlockContext{
 		CanTransfer: canTransfer,
-		Transfer:    core.Transfer,
+		Transfer:    m.transfer,
 		GetHash:     m.ancestors.hashOf,
 		GasLimit:    entry.BlockGasLimit,
 		BlockNumber: new(big.Int),
@@ -216,6 +219,11 @@ func (m *Machine) Spent() uint64 { return m.spent }
 
 // Verified returns the results of the signatures and proofs that the last run checked, for Remember. The caller may keep them.
 func (m *Machine) Verified() []byte { return m.world.verified }
+
+func (m *Machine) transfer(db vm.StateDB, from, to common.Address, value *uint256.Int, rules *params.Rules) {
+	m.world.noteCall(from, to)
+	core.Transfer(db, from, to, value, rules)
+}
 
 func canTransfer(db vm.StateDB, from common.Address, value *uint256.Int) bool {
 	return value.IsZero() || core.CanTransfer(db, from, value)

@@ -53,6 +53,9 @@ type world struct {
 	journal   []undo
 	snapshots []snapshot
 	reverts   int
+
+	callsSender bool
+	walletCalls []common.Address
 }
 
 // A ref is an index into accesses, plus one. Zero means not fetched yet.
@@ -108,6 +111,7 @@ func (w *world) reset(msg *Message, state State, hooks *tracing.Hooks) {
 	w.state, w.hooks, w.authorized = state, hooks, nil
 	w.sender, w.senderNonce, w.firstNonce, w.buyingGas = msg.From, msg.Nonce, msg.Nonce, false
 	w.lacksCode, w.forbidden, w.reverts = !msg.Call && !msg.Delegations.SenderHasDelegated(), nil, 0
+	w.callsSender, w.walletCalls = msg.To != nil && *msg.To == msg.From, nil
 	w.accountKeys.reset()
 	w.slotKeys.reset()
 	w.accounts, w.slots, w.otherAnswers, w.asking = emptied(w.accounts), emptied(w.slots), emptied(w.otherAnswers), false
@@ -364,6 +368,24 @@ func (w *world) finish(r *Result) {
 		}
 	}
 	r.Accesses, r.Logs, r.FailedFrames = w.copyAccesses(), w.copyLogs(), w.reverts
+	r.WalletCalls = w.walletCalls
+}
+
+// MostWalletCalls bounds Result.WalletCalls.
+const MostWalletCalls = 16
+
+// Calls implements compiled.World.
+func (w *world) Calls(from, to *uint256.Int) {
+	if w.callsSender {
+		w.noteCall(from.Bytes20(), to.Bytes20())
+	}
+}
+
+func (w *world) noteCall(from, to common.Address) {
+	isWallets := w.callsSender && from == w.sender && to != from
+	if isWallets && len(w.walletCalls) <= MostWalletCalls && !slices.Contains(w.walletCalls, to) {
+		w.walletCalls = append(w.walletCalls, to)
+	}
 }
 
 // copyLogs makes three allocations, however many logs there are.

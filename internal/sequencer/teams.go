@@ -154,6 +154,9 @@ func describeTeamChange(c *protocol.TeamChange) string {
 	for _, contract := range c.Unsponsor {
 		say("stop sponsoring %v", contract)
 	}
+	if v := c.Voucher; v != nil {
+		words = append(words, fmt.Sprintf("sponsor the sender %v with %d gas until %d", v.Sender, v.Gas, v.Until))
+	}
 	if c.ByTeam {
 		words = append(words, "at the team's own request")
 	}

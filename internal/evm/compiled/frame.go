@@ -136,6 +136,9 @@ func (r *Runner) call(f *frame, op vm.OpCode, gasLimit, to *uint256.Int) bool {
 	}
 	f.gas -= given
 
+	if op == vm.CALL {
+		r.world.Calls(&f.self, to)
+	}
 	callee := r.frame(f.depth + 1)
 	callee.gas, callee.waiting, callee.input, callee.static = given+stipend, f.waiting+f.gas, input, f.static || op == vm.STATICCALL
 	if op == vm.DELEGATECALL {

@@ -25,6 +25,8 @@ type World interface {
 	Code(Account) (code []byte, hash *common.Hash)
 	// Precompile returns nil for any other account.
 	Precompile(Account) vm.PrecompiledContract
+	// Calls is told of each CALL, as the interpreter's Transfer is.
+	Calls(from, to *uint256.Int)
 	// Log copies its arguments.
 	Log(from Account, topics []uint256.Int, data []byte)
 }

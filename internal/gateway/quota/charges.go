@@ -19,6 +19,9 @@ type charge struct {
 	owed  int64     // how much of that gas the team's bucket has been given
 	at    time.Time // of its admission, or its end
 
+	voucher *voucher // of its team and sender, if any
+	vouched int64    // its part of that one's pending gas
+
 	lingers  bool // its state is in team.lingering
 	hasEnded bool
 	position entry.Position // once it has ended; 0 if that is not known
@@ -41,6 +44,13 @@ func (c *charge) set(usage protocol.Usage) {
 	t.addStateOf(c.ip, usage.StateBytes-c.usage.StateBytes)
 	t.gas.add(c.ip, owed-c.owed)
 	c.usage, c.owed = usage, owed
+	c.setVouched(usage.Gas)
+}
+
+func (c *charge) setVouched(gas int64) {
+	if c.voucher != nil {
+		c.voucher.pending, c.vouched = c.voucher.pending+gas-c.vouched, gas
+	}
 }
 
 // endCharge takes the outcome that Admit's caller has given.
@@ -76,6 +86,7 @@ func (c *charge) setLingers(lingers bool) {
 
 func (m *Meter) removeCharge(c *charge) {
 	c.setLingers(false)
+	c.setVouched(0)
 	last := len(m.charges) - 1
 	m.charges[c.index] = m.charges[last]
 	m.charges[c.index].index = c.index

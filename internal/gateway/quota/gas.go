@@ -54,7 +54,7 @@ const backlogParts = 4
 func (m *Meter) HasSpareGas(client string, tx *evm.Tx) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.payerOf(client, tx.To)
+	p := m.likelyPayer(client, tx)
 	if p.Quota.GasPerSecond == cluster.Unlimited || p.Quota.GasPerSecond == 0 {
 		return true
 	}

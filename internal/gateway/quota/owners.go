@@ -64,7 +64,7 @@ func (m *Meter) othersBytes(p payer, expected *use) (bytes int64, known bool) {
 func (m *Meter) IsInquiring(client string, tx *evm.Tx) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	asked := m.payerOf(client, tx.To).inquiries[tx.Hash]
+	asked := m.likelyPayer(client, tx).inquiries[tx.Hash]
 	return asked != nil && asked.usedAt.IsZero()
 }
 

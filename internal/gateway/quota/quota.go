@@ -7,7 +7,7 @@
 //
 // A client with a key pays from its team's quota. One without pays from that of the
 // team that sponsors the contract which it calls, or else from the anonymous team's.
-// That also takes what a tentative sponsor refuses.
+// That also takes what a tentative sponsor refuses. Before either, other teams may volunteer: see volunteers.go.
 // Such clients share a quota by the rule of package share: an IP address may take
 // more only while it holds less than is free. The rule for gas is in gas.go, and for state in state.go.
 //
@@ -22,6 +22,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -64,8 +65,12 @@ type Meter struct {
 	askOwners func([]entry.Key) []uint16 // nil until the meter is Run
 	// renewed is nil while the lease on the keys is known to hold. See lease.go.
 	renewed chan struct{}
-	// fellBack has the transactions whose latest admission the anonymous team gave, in place of a tentative sponsor.
-	fellBack map[*evm.Tx]bool
+	// standIns has the team that gave a transaction's latest admission, if that was a volunteer, or the anonymous team in place of a tentative sponsor.
+	standIns map[*evm.Tx]*team
+
+	numbered map[uint16]*team
+	vouchers map[common.Address][]*voucher // by sender. Each is also in its team's map
+	sweptAt  time.Time
 }
 
 type team struct {
@@ -76,6 +81,9 @@ type team struct {
 	changes *rate.Limiter // of what it sponsors; nil until the first
 
 	tentative map[common.Address]bool // indexes Team.Tentative
+
+	vouchers map[common.Address]*voucher // by sender
+	listed   []VoucherUse                // the same, or nil since they last changed
 
 	account   protocol.Account // the sequencers'
 	accountAt time.Time
@@ -105,7 +113,8 @@ func NewMeter(anonymous cluster.Quota) *Meter {
 	m := &Meter{
 		now: time.Now, uptime: uptime.Now, life: rand.Uint64(), loaded: make(chan struct{}), gateways: 1,
 		teams: map[string]*team{}, keys: map[common.Hash]key{}, sponsors: map[common.Address]*team{},
-		fellBack: map[*evm.Tx]bool{}, refusals: map[*team]int64{},
+		standIns: map[*evm.Tx]*team{}, refusals: map[*team]int64{},
+		numbered: map[uint16]*team{}, vouchers: map[common.Address][]*voucher{},
 		credits: creditWaits{map[payer]time.Time{}, map[common.Hash]time.Time{}},
 	}
 	m.keysIgnored, m.heedKeys = context.WithCancel(context.Background())
@@ -136,29 +145,60 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	now := m.now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	first := m.payerOf(client, to)
-	judge := func(expected use) (payer, *protocol.Refusal) {
-		return m.choose(first, to, func(p payer) *protocol.Refusal {
-			p.gas.drain(p.Quota, now)
-			return m.check(p, expected)
-		})
+	usual := m.payerOf(client, to)
+	check := func(p payer) *protocol.Refusal {
+		p.gas.drain(p.Quota, now)
+		return m.check(p, expected)
 	}
-	p, refusal := judge(expected)
-	if refusal != nil {
+	var willing payer // a volunteer that may yet pay
+	var later *protocol.Refusal
+	for _, p := range m.volunteers(usual, &expected) {
+		refusal := check(p)
+		if refusal == nil {
+			if charge := m.begin(p, usual, expected, now); charge != nil {
+				return charge, nil
+			}
+			refusal = protocol.Postponed
+		}
+		if later == nil && mayPass(refusal) {
+			willing, later = p, refusal
+		}
+	}
+	p, refusal := m.choose(usual, to, check)
+	switch {
+	case refusal == nil:
+	case later != nil && !mayPass(refusal):
+		return nil, m.counted(willing.team, later, false)
+	default:
 		expected.growth = entry.Growth{}
-		_, ofAnyRun := judge(expected)
-		return nil, m.counted(p.team, refusal, ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
+		_, ofAnyRun := m.choose(usual, to, check)
+		hasVolunteers := len(m.volunteers(usual, &use{tx: expected.tx})) > 0 || len(expected.walletCalls) > 0 // which might take another run
+		return nil, m.counted(p.team, refusal, hasVolunteers || ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
 	}
+	if charge := m.begin(p, usual, expected, now); charge != nil {
+		return charge, nil
+	}
+	return nil, protocol.Postponed
+}
+
+func mayPass(refusal *protocol.Refusal) bool { return refusal == protocol.Postponed || refusal.Retry }
+
+// begin charges a payer that has passed its check, and returns what Admit does. It returns nil if the transaction must wait for others to end.
+func (m *Meter) begin(p, usual payer, expected use, now time.Time) func(*entry.Outcome) {
 	if p.isAheadOfAccounts(expected.growth.Bytes(), m.gateways) {
-		return nil, protocol.Postponed
+		return nil
 	}
 	staked, ok := p.putAtStake(expected.signedGas, m.gateways, now)
 	if !ok {
-		return nil, protocol.Postponed
+		return nil
 	}
 	c := m.addCharge(p, protocol.Usage{Gas: expected.gas, StateBytes: expected.growth.Added()}, now)
-	if delete(m.fellBack, expected.tx); p.team != first.team {
-		m.fellBack[expected.tx] = true
+	if p.ip != "" && expected.tx != nil {
+		c.voucher = p.vouchers[expected.tx.From]
+		c.setVouched(expected.gas)
+	}
+	if delete(m.standIns, expected.tx); p.team != usual.team {
+		m.standIns[expected.tx] = p.team
 	}
 	return func(o *entry.Outcome) {
 		m.mu.Lock()
@@ -166,8 +206,8 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 		p.release(staked)
 		m.endCharge(c, o)
 		m.credits.expect(p, o, m.now())
-		delete(m.fellBack, expected.tx)
-	}, nil
+		delete(m.standIns, expected.tx)
+	}
 }
 
 // Charged follows Admit, and says whom that has charged. The submission must say so too: the sequencers charge by it.
@@ -178,13 +218,12 @@ func (m *Meter) Charged(client string, tx *evm.Tx) protocol.Payer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.payerOf(client, tx.To)
-	if m.fellBack[tx] {
-		p.team = m.teams[cluster.Anonymous]
-	}
+	standIn := m.standIns[tx]
+	p.team = cmp.Or(standIn, p.team)
 	return protocol.Payer{
 		Team: p.Name, IP: p.sharingIP(), GasPerSecond: p.Quota.GasPerSecond,
 		HasKey: p.ip == "", IsDirect: tx.To == nil && !evm.IsUnprotected(tx.Raw),
-		IsTentative: p.isTentative(tx.To),
+		IsTentative: p.isTentative(tx.To) || standIn != nil && standIn.Name != cluster.Anonymous,
 	}
 }
 
@@ -196,11 +235,13 @@ func (m *Meter) Extend(client string, tx *evm.Tx, more protocol.Addition) (spare
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	first := m.payerOf(client, tx.To)
-	if m.fellBack[tx] {
-		first.team = m.teams[cluster.Anonymous]
+	usual := m.payerOf(client, tx.To)
+	first := payer{cmp.Or(m.standIns[tx], usual.team), usual.ip}
+	check := func(p payer) *protocol.Refusal { return m.checkAddition(p, tx, more.StateBytes, more.Deploys) }
+	p, refusal := m.choose(first, tx.To, check)
+	if isVolunteer := first != usual && first.Name != cluster.Anonymous; refusal != nil && isVolunteer {
+		p, refusal = m.choose(usual, tx.To, check)
 	}
-	p, refusal := m.choose(first, tx.To, func(p payer) *protocol.Refusal { return m.checkAddition(p, tx, more.StateBytes, more.Deploys) })
 	if refusal != nil {
 		return spare, nil, m.counted(p.team, refusal, true)
 	}

@@ -59,7 +59,7 @@ func (n *network) sync(m *Meter) {
 	if n.ms >= n.creditsFromMs {
 		n.registry.Credit(credits)
 	}
-	reply := n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion()}, n.ms)
+	reply := n.registry.Read(&protocol.TeamsRequest{After: m.knownVersion(), Vouchers: true}, n.ms)
 	reply.Position, reply.Unsettled = n.position, n.unsettled
 	m.update(reply)
 	m.renew(m.uptime())

@@ -37,6 +37,7 @@ type Statement struct {
 	Total          protocol.Usage   `json:"total"`
 	GasOwed        int64            `json:"gasOwed"`
 	Sponsored      []common.Address `json:"sponsored"`
+	Senders        []VoucherUse     `json:"senders"`
 }
 
 // teamOf returns the team whose key a client showed. The caller holds the lock.
@@ -49,6 +50,14 @@ func (m *Meter) teamOf(client string) (*team, error) {
 
 // Statement describes a client's own team, from the gateway's copy of its account.
 func (m *Meter) Statement(client string) (*Statement, error) {
+	s, err := m.statement(client)
+	if err == nil {
+		s.Senders = inForce(s.Senders, m.now())
+	}
+	return s, err
+}
+
+func (m *Meter) statement(client string) (*Statement, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t, err := m.teamOf(client)
@@ -57,27 +66,27 @@ func (m *Meter) Statement(client string) (*Statement, error) {
 	}
 	t.gas.drain(t.Quota, m.now())
 	s := &Statement{Team: t.Name, Quota: t.Quota, CallsPerSecond: t.CallsPerSecond, Total: t.total, Sponsored: append([]common.Address{}, t.Sponsored...)}
-	s.Total.StateBytes = max(s.Total.StateBytes, 0)
+	s.Total.StateBytes, s.Senders = max(s.Total.StateBytes, 0), t.voucherUses()
 	if t.Quota.GasPerSecond != cluster.Unlimited {
 		s.GasOwed = t.gas.debt.Total()
 	}
 	return s, nil
 }
 
-// Sponsor has a client's own team begin or stop sponsoring a contract.
+// Sponsor has a client's own team begin or stop sponsoring a contract or a sender.
 // It returns once this gateway has the change, and the others have had the time to read it.
-func (m *Meter) Sponsor(ctx context.Context, n *peers.Network, client string, contract common.Address, stop bool) error {
+func (m *Meter) Sponsor(ctx context.Context, n *peers.Network, client string, request protocol.Sponsorship) error {
 	if err := m.allowChange(client); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, sponsorWait)
 	defer cancel()
-	request := &protocol.Sponsorship{Team: client, Contract: contract, Stop: stop, Key: identity.KeyOf(ctx)}
-	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeSponsorship, request)
+	request.Team, request.Key = client, identity.KeyOf(ctx)
+	changed, _, err := peers.AskLeader(ctx, n, protocol.ChangeSponsorship, &request)
 	// The contract may have been deployed a moment ago, through any gateway, and the accounts not know of it yet.
-	for try := 0; try < 3 && rpc.CodeOf(err) == rpc.Invalid; try++ {
+	for try := 0; try < 3 && request.Voucher == nil && rpc.CodeOf(err) == rpc.Invalid; try++ {
 		time.Sleep(reportWait)
-		changed, _, err = peers.AskLeader(ctx, n, protocol.ChangeSponsorship, request)
+		changed, _, err = peers.AskLeader(ctx, n, protocol.ChangeSponsorship, &request)
 	}
 	if rpc.CodeOf(err) == rpc.Invalid {
 		return err

@@ -65,7 +65,7 @@ func (m *Meter) MayLead(client string, tx *evm.Tx, nonces uint64) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.payerOf(client, tx.To)
+	p := m.likelyPayer(client, tx)
 	if !p.hasStakes() {
 		return true
 	}
@@ -82,7 +82,7 @@ func (m *Meter) MayLead(client string, tx *evm.Tx, nonces uint64) bool {
 func (m *Meter) Payer(client string, tx *evm.Tx) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.payerOf(client, tx.To).Name
+	return m.likelyPayer(client, tx).Name
 }
 
 func (p payer) hasStakes() bool {

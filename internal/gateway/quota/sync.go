@@ -47,7 +47,7 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		})
 		<-reported.Done()
 		askedAt := m.uptime()
-		if reply, _, err := peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion()}); err == nil {
+		if reply, _, err := peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion(), Vouchers: true}); err == nil {
 			m.update(reply)
 			m.renew(askedAt)
 		} else if ctx.Err() == nil {
@@ -81,8 +81,11 @@ func (m *Meter) update(reply *protocol.TeamsReply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, settings := range reply.Teams {
-		m.configure(settings).number = entry.OwnerAt(reply.Numbers, i)
+		t := m.configure(settings)
+		t.number = entry.OwnerAt(reply.Numbers, i)
+		m.numbered[t.number] = t
 	}
+	m.adoptVouchers(reply)
 	m.adoptAccounts(reply)
 	if m.version == 0 {
 		close(m.loaded)

@@ -96,7 +96,7 @@ func TestALaneGetsTheAnonymousQuotasLeaveInPlaceOfATentativeSponsors(t *testing.
 	if extend(protocol.Addition{Deploys: true}) == nil {
 		t.Error("a wallet deploys at the anonymous team's cost, by the sponsor's leave")
 	}
-	if len(m.fellBack) > 0 {
+	if len(m.standIns) > 0 {
 		t.Error("the meter keeps a transaction that has ended")
 	}
 }

@@ -9,9 +9,10 @@ import (
 
 // A use is what one transaction is predicted to take.
 type use struct {
-	gas     int64
-	growth  entry.Growth
-	cleared []entry.Key
+	gas         int64
+	growth      entry.Growth
+	cleared     []entry.Key
+	walletCalls []common.Address // see evm.Result
 
 	// These hold whatever the state.
 	signedGas int64
@@ -26,5 +27,6 @@ func predictedUse(tx *evm.Tx, r *evm.Result) use {
 			cleared = append(cleared, a.Key)
 		}
 	}
-	return use{gas: int64(r.GasUsed), growth: r.Growth(), cleared: cleared, signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data), tx: tx}
+	return use{gas: int64(r.GasUsed), growth: r.Growth(), cleared: cleared, walletCalls: r.WalletCalls,
+		signedGas: int64(tx.Gas), mayDeploy: tx.To == nil && evm.MayDeploy(tx.Data), tx: tx}
 }

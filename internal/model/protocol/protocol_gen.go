@@ -20971,12 +20971,16 @@ func (z *SpendRequest) Msgsize() (s int) {
 func (z *Sponsorship) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Key == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Voucher == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -20996,6 +21000,19 @@ func (z *Sponsorship) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			o = msgp.AppendUint64(o, uint64(z.Key))
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Voucher"
+			o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72)
+			if z.Voucher == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Voucher.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Voucher")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -21047,6 +21064,23 @@ func (z *Sponsorship) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Key = APIKeyID(zb0002)
 			}
+		case "Voucher":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Voucher = nil
+			} else {
+				if z.Voucher == nil {
+					z.Voucher = new(VoucherTerms)
+				}
+				bts, err = z.Voucher.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voucher")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -21061,7 +21095,12 @@ func (z *Sponsorship) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sponsorship) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Team) + 9 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 5 + msgp.BoolSize + 4 + msgp.Uint64Size
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Team) + 9 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 5 + msgp.BoolSize + 4 + msgp.Uint64Size + 8
+	if z.Voucher == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Voucher.Msgsize()
+	}
 	return
 }
 
@@ -23440,12 +23479,16 @@ func (z TeamBytes) Msgsize() (s int) {
 func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.ByKey == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Voucher == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -23517,6 +23560,19 @@ func (z *TeamChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ByKey"
 			o = append(o, 0xa5, 0x42, 0x79, 0x4b, 0x65, 0x79)
 			o = msgp.AppendUint64(o, uint64(z.ByKey))
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Voucher"
+			o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72)
+			if z.Voucher == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Voucher.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Voucher")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -23712,6 +23768,23 @@ func (z *TeamChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ByKey = APIKeyID(zb0006)
 			}
+		case "Voucher":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Voucher = nil
+			} else {
+				if z.Voucher == nil {
+					z.Voucher = new(VoucherTerms)
+				}
+				bts, err = z.Voucher.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voucher")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -23750,7 +23823,12 @@ func (z *TeamChange) Msgsize() (s int) {
 	} else {
 		s += msgp.BoolSize
 	}
-	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Sponsor) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Unsponsor) * (20 * (msgp.ByteSize))) + 7 + msgp.BoolSize + 6 + msgp.Uint64Size
+	s += 8 + msgp.ArrayHeaderSize + (len(z.NewKeys) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize + (len(z.RevokedKeys) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Sponsor) * (20 * (msgp.ByteSize))) + 10 + msgp.ArrayHeaderSize + (len(z.Unsponsor) * (20 * (msgp.ByteSize))) + 7 + msgp.BoolSize + 6 + msgp.Uint64Size + 8
+	if z.Voucher == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Voucher.Msgsize()
+	}
 	return
 }
 
@@ -23958,12 +24036,20 @@ func (z *TeamsExport) Msgsize() (s int) {
 func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Numbers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Vouchers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.AllVouchers == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -24004,14 +24090,31 @@ func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Vouchers"
+			o = append(o, 0xa8, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouchers)))
+			for za0004 := range z.Vouchers {
+				o, err = z.Vouchers[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouchers", za0004)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "AllVouchers"
+			o = append(o, 0xab, 0x41, 0x6c, 0x6c, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.AllVouchers)
+		}
 		// string "Position"
 		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint64(o, uint64(z.Position))
 		// string "Unsettled"
 		o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
-		for za0004 := range z.Unsettled {
-			o = msgp.AppendUint64(o, uint64(z.Unsettled[za0004]))
+		for za0005 := range z.Unsettled {
+			o = msgp.AppendUint64(o, uint64(z.Unsettled[za0005]))
 		}
 	}
 	return
@@ -24104,37 +24207,62 @@ func (z *TeamsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Vouchers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouchers")
+				return
+			}
+			if cap(z.Vouchers) >= int(zb0005) {
+				z.Vouchers = (z.Vouchers)[:zb0005]
+			} else {
+				z.Vouchers = make([]Voucher, zb0005)
+			}
+			for za0004 := range z.Vouchers {
+				bts, err = z.Vouchers[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouchers", za0004)
+					return
+				}
+			}
+		case "AllVouchers":
+			z.AllVouchers, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllVouchers")
+				return
+			}
 		case "Position":
 			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Position")
 					return
 				}
-				z.Position = entry.Position(zb0005)
+				z.Position = entry.Position(zb0006)
 			}
 		case "Unsettled":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unsettled")
 				return
 			}
-			if cap(z.Unsettled) >= int(zb0006) {
-				z.Unsettled = (z.Unsettled)[:zb0006]
+			if cap(z.Unsettled) >= int(zb0007) {
+				z.Unsettled = (z.Unsettled)[:zb0007]
 			} else {
-				z.Unsettled = make([]entry.Position, zb0006)
+				z.Unsettled = make([]entry.Position, zb0007)
 			}
-			for za0004 := range z.Unsettled {
+			for za0005 := range z.Unsettled {
 				{
-					var zb0007 uint64
-					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0008 uint64
+					zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Unsettled", za0004)
+						err = msgp.WrapError(err, "Unsettled", za0005)
 						return
 					}
-					z.Unsettled[za0004] = entry.Position(zb0007)
+					z.Unsettled[za0005] = entry.Position(zb0008)
 				}
 			}
 		default:
@@ -24159,20 +24287,42 @@ func (z *TeamsReply) Msgsize() (s int) {
 	for za0003 := range z.Accounts {
 		s += z.Accounts[za0003].Msgsize()
 	}
-	s += 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.Vouchers {
+		s += z.Vouchers[za0004].Msgsize()
+	}
+	s += 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z TeamsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "After"
-	o = append(o, 0x82, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.After)
-	// string "Top"
-	o = append(o, 0xa3, 0x54, 0x6f, 0x70)
-	o = msgp.AppendInt(o, z.Top)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Vouchers == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "After"
+		o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.After)
+		// string "Top"
+		o = append(o, 0xa3, 0x54, 0x6f, 0x70)
+		o = msgp.AppendInt(o, z.Top)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Vouchers"
+			o = append(o, 0xa8, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.Vouchers)
+		}
+	}
 	return
 }
 
@@ -24206,6 +24356,12 @@ func (z *TeamsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Top")
 				return
 			}
+		case "Vouchers":
+			z.Vouchers, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouchers")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -24220,7 +24376,7 @@ func (z *TeamsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TeamsRequest) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 4 + msgp.IntSize
+	s = 1 + 6 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -25281,6 +25437,112 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Voucher) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint16(o, z.Team)
+	o, err = z.Terms.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Terms")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Used)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Voucher) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Team, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Team")
+		return
+	}
+	bts, err = z.Terms.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Terms")
+		return
+	}
+	z.Used, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Voucher) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + z.Terms.Msgsize() + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *VoucherTerms) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendInt64(o, z.Gas)
+	o = msgp.AppendInt64(o, z.Until)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *VoucherTerms) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Gas, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gas")
+		return
+	}
+	z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *VoucherTerms) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -14,7 +14,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple TeamChanged Payer Usage TeamRefusals Account
+//msgp:tuple TeamChanged Payer Usage TeamRefusals Account Voucher VoucherTerms
 
 // Only the leader answers these.
 var (
@@ -68,22 +68,45 @@ type TeamChange struct {
 	ByTeam bool
 	// ByKey is the key that the team has shown. From rules 3 on, the change is refused if that has been revoked.
 	ByKey APIKeyID `msg:",omitempty"`
+	// Voucher, if it is set, is the whole change. No record before compat.PackedLog has one.
+	Voucher *VoucherTerms `msg:",omitempty"`
 }
 
-// A Sponsorship is a team's request to begin or to stop sponsoring a contract.
+// VoucherTerms have a team pay for so much gas of one sender's transactions without a key. No gas ends that.
+type VoucherTerms struct {
+	Sender common.Address
+	Gas    int64
+	Until  int64 // in Unix seconds
+}
+
+// HoldsAt reports whether the terms are in force at a time in Unix seconds.
+func (t VoucherTerms) HoldsAt(now int64) bool { return t.Gas > 0 && now < t.Until }
+
+// A Voucher is one team's for one sender.
+type Voucher struct {
+	Team    uint16 // as in entry.Entry.Payer
+	Terms   VoucherTerms
+	Used    int64  // the gas of the sender's settled transactions without a key that the team has paid for
+	Version uint64 // of the teams, when it last changed
+}
+
+// A Sponsorship is a team's request to begin or to stop sponsoring a contract, or else a sender.
 type Sponsorship struct {
 	Team     string
 	Contract common.Address
 	Stop     bool
-	Key      APIKeyID `msg:",omitempty"`
+	Key      APIKeyID      `msg:",omitempty"`
+	Voucher  *VoucherTerms `msg:",omitempty"`
 }
 
 // Change returns the request in the form that the log has.
 func (s *Sponsorship) Change() *TeamChange {
-	change := &TeamChange{Name: s.Team, ByTeam: true, ByKey: s.Key}
-	if s.Stop {
+	change := &TeamChange{Name: s.Team, ByTeam: true, ByKey: s.Key, Voucher: s.Voucher}
+	switch {
+	case s.Voucher != nil:
+	case s.Stop:
 		change.Unsponsor = []common.Address{s.Contract}
-	} else {
+	default:
 		change.Sponsor = []common.Address{s.Contract}
 	}
 	return change
@@ -162,7 +185,8 @@ type Account struct {
 type TeamsRequest struct {
 	After uint64
 	// Top, unless 0, asks instead for only so many of the busiest teams, and as many of the largest.
-	Top int
+	Top      int
+	Vouchers bool `msg:",omitempty"` // list those too
 }
 
 // A TeamsReply lists teams whose settings have changed, and the accounts of those and of all that were charged.
@@ -172,6 +196,9 @@ type TeamsReply struct {
 	Teams    []Team
 	Numbers  []uint16 `msg:",omitempty"` // of Teams, as in entry.Entry.Payer. The Top has none, and neither has the second release
 	Accounts []Account
+	// Vouchers are those that have changed or, with AllVouchers, all there are.
+	Vouchers    []Voucher `msg:",omitempty"`
+	AllVouchers bool      `msg:",omitempty"`
 	// The accounts have the charge for each entry up to Position, but for those in Unsettled. A request for the Top gets neither.
 	Position  entry.Position
 	Unsettled []entry.Position

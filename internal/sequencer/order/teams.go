@@ -150,6 +150,8 @@ func (m *Machine) serveTeams(request *protocol.SubmitRequest, batch *entry.Batch
 	switch {
 	case request.Team != nil && m.head.Rules.Has(compat.KeyedTeamChanges) && m.teams.Revoked(&protocol.Payer{Team: request.Team.Name, Key: request.Team.ByKey}):
 		return &protocol.SubmitReply{Team: &protocol.TeamChanged{Refusal: "the API key has been revoked"}}
+	case request.Team != nil && request.Team.Voucher != nil:
+		return &protocol.SubmitReply{Team: m.teams.Vouch(request.Team.Name, request.Team.Voucher, int64(m.head.Time))}
 	case request.Team != nil:
 		changed := m.teams.Change(request.Team, m.clockMs)
 		if changed.Refusal == "" {

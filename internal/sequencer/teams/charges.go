@@ -34,6 +34,8 @@ func (r *Registry) Charge(e *entry.Entry, payer *protocol.Payer, gas uint64, gro
 	}
 	if payer.HasKey {
 		r.Remember(e, growth.Created, payer.IsDirect)
+	} else {
+		r.chargeVoucher(e.Payer, e.Sender, int64(gas))
 	}
 }
 

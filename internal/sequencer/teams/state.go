@@ -22,6 +22,12 @@ type State struct {
 	Contracts []contract            // those that still have state which a team paid for under rules 1. See inherited.go
 	// Unclaimed has the latest credits that no IP address had cleared state for, oldest first. Rules 2 keep none.
 	Unclaimed []UnclaimedCredit `msg:",omitempty"`
+
+	// See vouchers.go.
+	Vouchers []protocol.Voucher `msg:",omitempty"`
+	Vouched  uint64             `msg:",omitempty"` // no voucher has a later version
+	Swept    uint64             `msg:",omitempty"` // no voucher that has been forgotten had a later version
+	SweptAt  int64              `msg:",omitempty"` // in Unix seconds
 }
 
 // An UnclaimedCredit is for what a group cleared after one position, up to another. The settlement that names an IP address for it may be yet to come.

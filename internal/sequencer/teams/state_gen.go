@@ -13,12 +13,28 @@ import (
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Unclaimed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Vouchers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Vouched == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Swept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.SweptAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -79,6 +95,33 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Vouchers"
+			o = append(o, 0xa8, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouchers)))
+			for za0010 := range z.Vouchers {
+				o, err = z.Vouchers[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouchers", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Vouched"
+			o = append(o, 0xa7, 0x56, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Vouched)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Swept"
+			o = append(o, 0xa5, 0x53, 0x77, 0x65, 0x70, 0x74)
+			o = msgp.AppendUint64(o, z.Swept)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "SweptAt"
+			o = append(o, 0xa7, 0x53, 0x77, 0x65, 0x70, 0x74, 0x41, 0x74)
+			o = msgp.AppendInt64(o, z.SweptAt)
 		}
 	}
 	return
@@ -227,6 +270,43 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Vouchers":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouchers")
+				return
+			}
+			if cap(z.Vouchers) >= int(zb0008) {
+				z.Vouchers = (z.Vouchers)[:zb0008]
+			} else {
+				z.Vouchers = make([]protocol.Voucher, zb0008)
+			}
+			for za0010 := range z.Vouchers {
+				bts, err = z.Vouchers[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouchers", za0010)
+					return
+				}
+			}
+		case "Vouched":
+			z.Vouched, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouched")
+				return
+			}
+		case "Swept":
+			z.Swept, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Swept")
+				return
+			}
+		case "SweptAt":
+			z.SweptAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SweptAt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,6 +344,11 @@ func (z *State) Msgsize() (s int) {
 	for za0009 := range z.Unclaimed {
 		s += z.Unclaimed[za0009].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0010 := range z.Vouchers {
+		s += z.Vouchers[za0010].Msgsize()
+	}
+	s += 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Int64Size
 	return
 }
 

@@ -1,5 +1,5 @@
 // Package teams is the part of the sequencers' replicated state that holds the
-// teams: their API keys, their quotas, the contracts that they sponsor, and what they have used.
+// teams: their API keys, their quotas, the contracts and senders that they sponsor, and what they have used.
 //
 // It only keeps the books. Gateways enforce the quotas before they submit, so
 // nothing here has a say in a transaction's position or outcome, except that a revoked key gets none saved.
@@ -42,6 +42,9 @@ type Registry struct {
 	byName     map[string]int            // indexes state.Teams
 	sponsors   map[common.Address]string // by contract
 	byContract map[common.Address]int    // indexes state.Contracts
+
+	vouchers      map[voucherKey]int // indexes state.Vouchers
+	voucherCounts map[uint16]int     // by team
 }
 
 // New returns a registry that has only the anonymous team.
@@ -53,6 +56,8 @@ func New(anonymous cluster.Quota) *Registry {
 // Restore takes over a state that came from State.
 func Restore(state State) *Registry {
 	r := &Registry{state: state, byName: map[string]int{}, sponsors: map[common.Address]string{}, byContract: map[common.Address]int{}}
+	r.vouchers = make(map[voucherKey]int, len(state.Vouchers))
+	r.indexVouchers()
 	if state.Reports == nil {
 		r.state.Reports = map[string]lastReport{}
 	}
@@ -78,7 +83,7 @@ func (r *Registry) State() State {
 		t := &state.Teams[i]
 		t.GasDebt, t.StateByIP, t.ClearedByIP = t.GasDebt.Clone(), maps.Clone(t.StateByIP), maps.Clone(t.ClearedByIP)
 	}
-	state.Groups, state.Unclaimed = slices.Clone(state.Groups), slices.Clone(state.Unclaimed)
+	state.Groups, state.Unclaimed, state.Vouchers = slices.Clone(state.Groups), slices.Clone(state.Unclaimed), slices.Clone(state.Vouchers)
 	for i := range state.Groups {
 		g := &state.Groups[i]
 		g.Teams, g.Contracts = slices.Clone(g.Teams), slices.Clone(g.Contracts)
@@ -172,6 +177,9 @@ func (r *Registry) Read(request *protocol.TeamsRequest, clockMs int64) *protocol
 		return reply
 	}
 	reply.Accounts = make([]protocol.Account, 0, len(r.state.Teams))
+	if request.Vouchers {
+		reply.Vouchers, reply.AllVouchers = r.vouchersAfter(request.After)
+	}
 	ips := 0
 	for i := range r.state.Teams {
 		t := &r.state.Teams[i]
