@@ -44,7 +44,7 @@ func TestASponsorshipThatArrivesAfterItsKeysRevocationIsRefused(t *testing.T) {
 	meter := quota.NewMeter(cluster.NoQuota) // of a gateway that knows the team, and not the revocation
 	meter.Charged("a", new(evm.Tx))
 	n.eventually("the log answers", func() bool {
-		err := meter.Sponsor(request, n.Dial("gateway-0"), "a", contract, true)
+		err := meter.Sponsor(request, n.Dial("gateway-0"), "a", protocol.Sponsorship{Contract: contract, Stop: true})
 		if err == nil {
 			t.Fatal("the revoked key has ended a sponsorship")
 		}
