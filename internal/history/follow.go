@@ -225,10 +225,11 @@ func fetchAll(ctx context.Context, network *peers.Network, after uint64) <-chan 
 	return pages
 }
 
-// A tailer stays with one relay for as long as that has news.
+// A tailer stays with one relay for as long as that has news, and the node's best relay is the same.
 type tailer struct {
 	network *peers.Network
 	source  *peers.Member
+	best    *peers.Member // when it last looked
 }
 
 // A page is a protocol.TailReply, decoded.
@@ -319,7 +320,11 @@ func (s *silence) Error() string { return fmt.Sprintf("no relay gives the log: %
 
 // sources puts the present one first, unless that leads the sequencers: the leader has enough to do.
 func (t *tailer) sources() []*peers.Member {
+	relays := t.network.Relays()
+	if best := peers.FirstHealthy(relays); best != t.best {
+		t.best, t.source = best, best
+	}
 	rank := map[*peers.Member]int{t.source: -1}
 	rank[t.network.Leader()] = 1
-	return slices.SortedStableFunc(slices.Values(t.network.Relays()), func(a, b *peers.Member) int { return rank[a] - rank[b] })
+	return slices.SortedStableFunc(slices.Values(relays), func(a, b *peers.Member) int { return rank[a] - rank[b] })
 }

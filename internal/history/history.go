@@ -33,6 +33,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/relaychoice"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -153,6 +154,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.indexAddresses(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	upkeep.Go(func() { h.audit.run(ctx) })
+	upkeep.Go(func() { relaychoice.New(env.Network, env.Log).Run(ctx) })
 	var lag node.Lag
 	env.ReadyUnless(lag.NotReady)
 	upkeep.Go(func() { lag.Watch(ctx, env, h.hasWhatIsPruned) })

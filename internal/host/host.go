@@ -26,6 +26,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/relaychoice"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -38,6 +39,7 @@ type host struct {
 	folders *folders.Set
 	replica atomic.Pointer[replica] // nil while no store is open
 	engines *engine.Series
+	relays  *relaychoice.Watcher
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
 	// damage is what broke a store that is to be opened again.
@@ -56,7 +58,7 @@ func Run(ctx context.Context, env *node.Env) error { return RunMiscomputing(ctx,
 // RunMiscomputing is Run for tests, with a function that may spoil each of the host's own runs.
 func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.Entry, *evm.Result)) error {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env)}
+	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env), relays: relaychoice.New(env.Network, env.Log)}
 	h.engines.Miscompute = miscompute
 	h.life = newLifeMetrics(h)
 	h.serveState()
@@ -66,11 +68,12 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 	snapshot.OnDoubt(env, h.doubtStore)
 	h.reportLargest()
 	h.servePeers()
-	var snapshots sync.WaitGroup
-	defer snapshots.Wait()
+	var upkeep sync.WaitGroup
+	defer upkeep.Wait()
 	defer cancel()
-	snapshots.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
-	snapshots.Go(func() { upload.Serve(ctx, env, h.freeze) })
+	upkeep.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
+	upkeep.Go(func() { upload.Serve(ctx, env, h.freeze) })
+	upkeep.Go(func() { h.relays.Run(ctx) })
 
 	for err := error(nil); ; {
 		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {

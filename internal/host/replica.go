@@ -224,7 +224,7 @@ func (r *replica) watchReturns(ctx context.Context, warmUp time.Duration) error 
 		if e := r.engines.Running(); e == nil || !e.IsLate() {
 			continue
 		}
-		if r.canCopy(ctx, func(p peer) bool { return !p.Unchecked && p.Results > r.store.Count()+worthCopying }) {
+		if !r.relays.WasHeldBack(ctx) && r.canCopy(ctx, func(p peer) bool { return !p.Unchecked && p.Results > r.store.Count()+worthCopying }) {
 			return errBehind
 		}
 	}
@@ -260,7 +260,8 @@ func (r *replica) watch(ctx context.Context) error {
 		// A peer that is hardly further is slow for the same reason, and of no help.
 		halfALook := (max(e.Due(), due) - due) / 2
 		isAhead := func(p peer) bool { return p.Stored >= max(due, r.position()+halfALook) && r.position() < due }
-		if lagging > r.mayLagFor && r.canCopy(ctx, isAhead) {
+		// Another relay is a cheaper cure for a slow relay, unless none has been found for long.
+		if lagging > r.mayLagFor && (lagging > mostLaggingLooks || !r.relays.WasHeldBack(ctx)) && r.canCopy(ctx, isAhead) {
 			return errBehind
 		}
 		due = e.Due()

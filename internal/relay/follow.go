@@ -240,11 +240,11 @@ func (m *recent) deliver(ctx context.Context) {
 	defer sweep.Stop()
 	var due []*poll
 	for closed := false; !closed; {
-		all := true
+		all, sweepDue := true, time.Time{}
 		select {
 		case <-m.grew:
 			all = false
-		case <-sweep.C:
+		case sweepDue = <-sweep.C:
 		case <-ctx.Done():
 			closed = true
 		}
@@ -262,5 +262,8 @@ func (m *recent) deliver(ctx context.Context) {
 		m.finishAll(due)
 		clear(due)
 		m.delivering.Add(int64(time.Since(now)))
+		if !sweepDue.IsZero() {
+			m.late.noteSweep(time.Since(sweepDue))
+		}
 	}
 }

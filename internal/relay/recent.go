@@ -65,6 +65,7 @@ type recent struct {
 	grew  chan struct{} // asks for polls to be answered
 
 	delivering atomic.Int64 // for how long deliver has worked
+	late       lateness
 }
 
 // A share is a group's part of the batches in memory.

@@ -253,6 +253,7 @@ func (r *Relay) measure() {
 	gauge("position", "The end of the relay's log.", func() uint64 { return uint64(r.recent.end().Position) })
 	gauge("seq", "The relay's newest batch.", func() uint64 { return r.recent.end().Seq })
 	gauge("durable_seq", "The newest batch that is synced to the relay's disk.", r.Durable)
+	gauge("late_ms", "How long a saved batch lately takes to be handed out. Followers leave a relay that is later than others.", func() uint64 { return uint64(r.lateness().Milliseconds()) })
 	gauge("damaged", "Whether the relay's archive is known to be damaged.", func() uint64 {
 		if r.scrubber.Load().Damage() != nil {
 			return 1

@@ -27,6 +27,9 @@ func (r *Relay) serve() {
 	protocol.Follow.HandleInline(s, func(ctx context.Context, request *protocol.FollowRequest, reply func(*protocol.FollowReply, error)) {
 		r.recent.follow(&poll{FollowRequest: request, since: time.Now(), shown: peers.CallerProof(ctx), reply: reply, old: old})
 	})
+	protocol.Lateness.HandleInline(s, func(_ context.Context, _ *protocol.None, reply func(*protocol.LatenessReply, error)) {
+		reply(&protocol.LatenessReply{Micros: r.lateness().Microseconds()}, nil)
+	})
 	protocol.Tail.Handle(s, r.batches)
 	logstream.Serve(s, r.batches)
 	protocol.Entries.Handle(s, r.entries)

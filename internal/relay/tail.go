@@ -163,7 +163,11 @@ func (r *Relay) sources() []*peers.Member {
 func (t *tailer) watchHead(ctx context.Context) {
 	for keepsUp, behind := false, 0; ctx.Err() == nil; {
 		head, err := t.env.Network.Latest(ctx)
-		wait.For(ctx, headInterval)
+		next := time.Now().Add(headInterval)
+		if err == nil {
+			t.timeArrival(ctx, head)
+		}
+		wait.For(ctx, time.Until(next))
 		if err != nil {
 			t.env.SetNotReady(err.Error())
 			continue

@@ -15,10 +15,14 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
+// slowTrip is under a host's patience with a quiet relay.
+const slowTrip = 1200 * time.Millisecond
+
 // A Censor stands between one host and its relay. At first it passes everything on.
 type Censor struct {
 	Settlements atomic.Bool // withhold them all, but for the late look-ups
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
+	Slow        atomic.Bool // pages and probes take slowTrip
 	// The log seems to begin after this position.
 	PrunedThrough entry.Position
 	coldSince     atomic.Pointer[time.Time]
@@ -37,6 +41,12 @@ func WithoutEntries() *Censor {
 
 // WarmUpSlowly sets Settlements and Entries for 4 s: now, and whenever the host begins to follow the log.
 func (c *Censor) WarmUpSlowly() { c.coldSince.Store(new(time.Now())) }
+
+func (c *Censor) dawdle() {
+	if c.Slow.Load() {
+		time.Sleep(slowTrip)
+	}
+}
 
 // Censor restarts a host behind one, and waits until it follows the log.
 func (r *Rig) Censor(name string) *Censor { return r.StartBehind(name, new(Censor)) }
@@ -61,6 +71,7 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 			c.Settlements.Store(time.Since(*c.coldSince.Load()) < 4*time.Second)
 			c.Entries.Store(c.Settlements.Load())
 		}
+		c.dawdle()
 		if request.After < c.PrunedThrough {
 			return nil, rpc.Errorf(rpc.Pruned, "not today")
 		}
@@ -92,6 +103,10 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 		return protocol.Settlements.Call(ctx, relay.Peer, request)
 	})
 	asHost := r.Dial(name).Member(relay.Name).Peer
+	protocol.Lateness.Handle(server, func(ctx context.Context, request *protocol.None) (*protocol.LatenessReply, error) {
+		c.dawdle()
+		return protocol.Lateness.Call(ctx, asHost, request)
+	})
 	protocol.Object.Handle(server, func(ctx context.Context, request *protocol.Objection) (*protocol.None, error) {
 		return protocol.Object.Call(ctx, asHost, request)
 	})

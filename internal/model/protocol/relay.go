@@ -11,7 +11,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-//msgp:tuple FollowRequest FollowFields TailRequest TailReply StreamRequest LastEntry
+//msgp:tuple FollowRequest FollowFields TailRequest TailReply StreamRequest LastEntry LatenessReply
 //msgp:ignore FollowReply
 
 // Relays, and the relay inside each sequencer, answer these. A request with a
@@ -26,6 +26,8 @@ var (
 	Tail = rpc.Define[TailRequest, TailReply](31, "Tail", sequencer, relay, forerunner, history, operator).Batched()
 	// Stream is Tail for a caller that keeps several requests open. See package logstream.
 	Stream = rpc.Define[StreamRequest, TailReply](151, "Stream", relay, forerunner, sequencer, history).Batched()
+	// Lateness is a follower's probe, which the relay answers at once. See package relaychoice.
+	Lateness = rpc.Define[None, LatenessReply](170, "Lateness", host, history, forerunner)
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, lane, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.
@@ -48,6 +50,9 @@ var (
 	// Restarts tells what the relay's own followers have said of their disks.
 	Restarts = rpc.Define[None, RestartsReply](37, "Restarts", sequencer, relay, operator)
 )
+
+// A LatenessReply says how long a saved batch lately takes until the relay hands it out.
+type LatenessReply struct{ Micros int64 }
 
 // A FollowRequest is answered as soon as the group has an entry after After, or
 // Need is not 0 and the log reaches it, or a moment after one of Unsettled is settled, or else in about a second.

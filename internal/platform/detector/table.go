@@ -65,6 +65,7 @@ type Row struct {
 
 	askLastUntil time.Duration // a request has failed, or was overtaken
 	failed       bool          // the last request to end has failed. It counts until askLastUntil
+	passedOver   bool          // another node does the same work sooner
 }
 
 // A groupRow is the evidence about a group that blames no single host.
@@ -100,6 +101,9 @@ func (t *Table) Failed(now time.Duration, r *Row) { r.askLastUntil, r.failed = n
 
 // Overtaken notes that another node has answered first, although it was asked later.
 func (t *Table) Overtaken(now time.Duration, r *Row) { r.askLastUntil = now + memory }
+
+// PassOver has the node count as lagging at best, until that is taken back.
+func (t *Table) PassOver(r *Row, is bool) { r.passedOver = is }
 
 // Overdue notes that a request to a group has passed its deadline. The group is down until Answered has been called as often.
 // So a group is judged by its work and not by its pings, and a chain of requests waits for it once and not at every link.
@@ -157,7 +161,7 @@ func (t *Table) State(now time.Duration, r *Row) State {
 	switch {
 	case silent || standsStill || r.isFailing(now):
 		return Down
-	case waited >= timeout || now < r.askLastUntil:
+	case waited >= timeout || now < r.askLastUntil || r.passedOver:
 		return Lagging
 	}
 	return Healthy

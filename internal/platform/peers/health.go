@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,19 @@ func (m *Member) State() (state detector.State) {
 func (m *Member) Report() (report detector.Report, recent bool) {
 	m.network.health.step(func(t *detector.Table, now time.Duration) { report, recent = t.Report(now, &m.row) })
 	return report, recent
+}
+
+// FirstHealthy returns nil if no member is.
+func FirstHealthy(members []*Member) *Member {
+	if i := slices.IndexFunc(members, func(m *Member) bool { return m.State() == detector.Healthy }); i >= 0 {
+		return members[i]
+	}
+	return nil
+}
+
+// PassOver has the member asked after the healthy ones, until that is taken back.
+func (m *Member) PassOver(is bool) {
+	m.network.health.step(func(t *detector.Table, _ time.Duration) { t.PassOver(&m.row, is) })
 }
 
 // served needs no clock, which matters since every answer passes here.
