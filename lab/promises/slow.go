@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/ops/launch"
 )
 
 func narrow(bytesPerSecond int) mishap {
@@ -20,6 +21,22 @@ func fitful(m mishap, lasts, breaks time.Duration) mishap {
 	return mishap{what: what, silent: true, losesLog: m.losesLog, losesGateways: m.losesGateways, do: func(s *stage, names []string, d time.Duration) {
 		s.keepOn(d.Seconds(), func() { m.do(s, names, lasts); s.wait(breaks) })
 	}}
+}
+
+// slowRelays starves most relays, and then all. Their hosts must turn to others, and so need no peer's results.
+func slowRelays(s *stage) {
+	copied := func() (results int) {
+		for _, p := range s.do(launch.Status, s.role(cluster.Host)...) {
+			results += metric(p, "weft_host_adopted_total")
+		}
+		return results
+	}
+	before := copied()
+	s.strike(minor(s.some(2, s.role(cluster.Relay))...), starved(400*time.Millisecond), 8)
+	s.rest(3)
+	s.strike(minor(s.role(cluster.Relay)...), starved(400*time.Millisecond), 8)
+	s.rest(3)
+	s.record.count("results that hosts copied beside slow relays", copied()-before)
 }
 
 // slowNodes has single nodes become slow, and not silent. The network would carry on if they were dead.
