@@ -15,16 +15,13 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-// slowTrip is under a host's patience with a quiet relay.
-const slowTrip = 1200 * time.Millisecond
-
 // A Censor stands between one host and its relay. At first it passes everything on.
 type Censor struct {
 	Settlements atomic.Bool // withhold them all, but for the late look-ups
 	Entries     atomic.Bool // refuse the look-ups that recomputation needs
-	Slow        atomic.Bool // pages and probes take slowTrip
 	// The log seems to begin after this position.
 	PrunedThrough entry.Position
+	delay         atomic.Int64
 	coldSince     atomic.Pointer[time.Time]
 	// Alter, unless it is nil, may change each entry on its way.
 	Alter func(*entry.Entry)
@@ -42,11 +39,8 @@ func WithoutEntries() *Censor {
 // WarmUpSlowly sets Settlements and Entries for 4 s: now, and whenever the host begins to follow the log.
 func (c *Censor) WarmUpSlowly() { c.coldSince.Store(new(time.Now())) }
 
-func (c *Censor) dawdle() {
-	if c.Slow.Load() {
-		time.Sleep(slowTrip)
-	}
-}
+// Delay has each page and each probe take so much longer.
+func (c *Censor) Delay(d time.Duration) { c.delay.Store(int64(d)) }
 
 // Censor restarts a host behind one, and waits until it follows the log.
 func (r *Rig) Censor(name string) *Censor { return r.StartBehind(name, new(Censor)) }
@@ -71,7 +65,7 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 			c.Settlements.Store(time.Since(*c.coldSince.Load()) < 4*time.Second)
 			c.Entries.Store(c.Settlements.Load())
 		}
-		c.dawdle()
+		time.Sleep(time.Duration(c.delay.Load()))
 		if request.After < c.PrunedThrough {
 			return nil, rpc.Errorf(rpc.Pruned, "not today")
 		}
@@ -104,7 +98,7 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	})
 	asHost := r.Dial(name).Member(relay.Name).Peer
 	protocol.Lateness.Handle(server, func(ctx context.Context, request *protocol.None) (*protocol.LatenessReply, error) {
-		c.dawdle()
+		time.Sleep(time.Duration(c.delay.Load()))
 		return protocol.Lateness.Call(ctx, asHost, request)
 	})
 	protocol.Object.Handle(server, func(ctx context.Context, request *protocol.Objection) (*protocol.None, error) {

@@ -53,11 +53,13 @@ type Rig struct {
 	Operator *peers.Network
 	Counters []entry.Key // by the group that has it at first
 
-	t            *testing.T
-	envs         map[string]*node.Env
-	rest         func()
-	apart        map[entry.Group]bool // see KeepApart
-	miscomputing sync.Map             // of hosts' names
+	t     *testing.T
+	envs  map[string]*node.Env
+	rest  func()
+	apart map[entry.Group]bool // see KeepApart
+
+	unquestioned sync.Map // of hosts' names
+	miscomputing sync.Map // of hosts' names
 
 	mu      sync.Mutex
 	last    entry.Position
@@ -212,7 +214,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 func (r *Rig) question(ctx context.Context, m *peers.Member) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		hosted := r.countersOf(m.Group)
-		if len(hosted) == 0 {
+		if _, isSpared := r.unquestioned.Load(m.Name); isSpared || len(hosted) == 0 {
 			continue
 		}
 		i := hosted[rand.IntN(len(hosted))]
@@ -371,6 +373,9 @@ func (r *Rig) Outlast() {
 	r.Stop(relay.Name)
 	r.envs[relay.Name] = r.Start(relay.Name, remote.WithReruns(sequencer.Run))
 }
+
+// StopQuestioning leaves a host without readers, like most.
+func (r *Rig) StopQuestioning(name string) { r.unquestioned.Store(name, true) }
 
 // Rest ends the load, and the questions to the hosts.
 func (r *Rig) Rest() { r.rest() }

@@ -27,7 +27,7 @@ var (
 	// Stream is Tail for a caller that keeps several requests open. See package logstream.
 	Stream = rpc.Define[StreamRequest, TailReply](151, "Stream", relay, forerunner, sequencer, history).Batched()
 	// Lateness is a follower's probe, which the relay answers at once. See package relaychoice.
-	Lateness = rpc.Define[None, LatenessReply](170, "Lateness", host, history, forerunner)
+	Lateness = rpc.Define[None, LatenessReply](170, "Lateness", host, history, forerunner, operator)
 	// Entries returns the entries at the given positions, in that order.
 	Entries = rpc.Define[EntriesRequest, EntriesReply](32, "Entries", host, gateway, lane, operator)
 	// Find returns a transaction's attempts, oldest first; none if it is unknown.

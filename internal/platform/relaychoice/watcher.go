@@ -44,7 +44,9 @@ func New(network *peers.Network, log *slog.Logger) *Watcher {
 // Run returns when the context ends.
 func (w *Watcher) Run(ctx context.Context) {
 	for range wait.Every(ctx, lookEvery) {
-		w.look(ctx)
+		if len(w.network.Relays()) > 1 {
+			w.look(ctx)
+		}
 	}
 }
 
@@ -58,7 +60,7 @@ func (w *Watcher) look(ctx context.Context) time.Time {
 	w.looking.Lock()
 	defer w.looking.Unlock()
 	members := w.network.Relays()
-	if len(members) < 2 {
+	if len(members) == 0 {
 		return w.blamedAt
 	}
 	relays := describe(members)
