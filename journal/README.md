@@ -27,6 +27,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The log's time](time.md), when clocks are wrong.
 - [100 million senders](senders.md): nonces on disk, and a snapshot that travels in pieces.
 - [The relay and its archive](relay.md): storing the log, and giving each group its part.
+- [A slow relay](slow-relays.md): followers move to one that keeps up, and return.
 - [The archive in segments](archive-in-segments.md), and parts that are not decoded; [a relay, when hundreds catch up](catching-up.md).
 - [The record's format, and a pipelined applier](log-format-and-applier.md): a prototype for 100,000 tx/s.
 - [The log's format and pipeline, as built](log-pipeline.md): three times the sequencers' rate, and records of under half the size.

@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
-	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/logstream"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/peers"
@@ -120,25 +119,17 @@ func (f *forerunner) nextPage(ctx context.Context, stream *logstream.Reader, aft
 	sources := f.sources()
 	prompt, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if page := stream.Next(prompt, firstHealthy(sources), after); page != nil {
+	if page := stream.Next(prompt, peers.FirstHealthy(sources), after); page != nil {
 		return page, nil
 	}
 	if prompt.Err() != nil { // the best has had most of its time
 		patience /= 3
 	}
 	page, err := peers.Ask(ctx, sources, protocol.Tail, &protocol.TailRequest{After: after}, patience)
-	if best := firstHealthy(sources); err == nil && best != nil && logstream.IsCaughtUp(after, page) {
+	if best := peers.FirstHealthy(sources); err == nil && best != nil && logstream.IsCaughtUp(after, page) {
 		stream.Open(best, after+uint64(len(page.Batches)))
 	}
 	return page, err
-}
-
-// firstHealthy returns nil if no member is.
-func firstHealthy(members []*peers.Member) *peers.Member {
-	if i := slices.IndexFunc(members, func(m *peers.Member) bool { return m.State() == detector.Healthy }); i >= 0 {
-		return members[i]
-	}
-	return nil
 }
 
 // A decoder decodes batches on several cores, since one is too few for a busy log, and gives them to the loop in order.
