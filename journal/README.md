@@ -121,6 +121,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Filters behind a load balancer](filters.md); also why a header's bloom was zero. † Its keepers, and that bloom.
 - [Following events once](subscriptions.md), for 20,000 subscriptions.
 - [Draining a gateway](draining.md), for a rolling restart.
+- [A starved gateway](a-starved-gateway.md) forwards its sends.
 - [Asking the fastest replica](the-fastest-replica.md): a mean for each machine, and early hedges.
 - [EIP-7702](eip-7702.md): the sequencers decide each authorization, and ordinary calls pay nothing.
 - [A bundler on its defaults](bundlers.md): tracers in JavaScript, each in a process, and the well-known contracts.

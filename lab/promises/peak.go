@@ -86,6 +86,23 @@ func slowHosts(s *stage) {
 	}
 }
 
+// forwarding starves a gateway, so that it passes its sends on. Meanwhile the others fail, one at a time.
+func forwarding(s *stage) {
+	victim := s.some(1, s.role(cluster.Gateway))
+	together(
+		func() { s.strike(minor(victim...), fitful(paused, 60*time.Millisecond, 30*time.Millisecond), 17) },
+		func() {
+			for _, m := range []mishap{paused, killed, cutOff} {
+				s.rest(3)
+				s.strike(minor(s.some(1, without(s.role(cluster.Gateway), victim...))...), m, 2)
+			}
+		},
+	)
+	p := s.do(launch.Status, victim...)[0]
+	s.record.count("sends forwarded", metric(p, "weft_gateway_forwarded_total"))
+	s.record.count("sends taken back", metric(p, "weft_gateway_taken_back_total"))
+}
+
 // sickMachines is bug 244.
 func sickMachines(s *stage) {
 	operator := s.dial()

@@ -106,6 +106,13 @@ func TestStreamsResumeWhileGatewaysAreKilled(t *testing.T) {
 	kept(t, performed(t, must(chosen("streams"))[0], 1, options{clients: clients{scale: 0.3}}))
 }
 
+func TestAStarvedGatewayForwardsAmidFaults(t *testing.T) {
+	r := performed(t, must(chosen("forwarding"))[0], 1, options{clients: clients{scale: 0.3}})
+	if kept(t, r); r.Counts["sends forwarded"] == 0 {
+		t.Error("no send was forwarded")
+	}
+}
+
 func TestUploadsBringAGroupAndAnEarlierTimeBack(t *testing.T) {
 	kept(t, performed(t, must(chosen("uploads"))[0], 1, options{clients: clients{scale: 0.5}}))
 }

@@ -21,6 +21,9 @@ type call struct {
 	arrived time.Duration
 	done    func(txpool.Result, error)
 
+	isAnothers  bool // another gateway has forwarded it, and answers for it to its client
+	isTakenBack bool // this one had forwarded it, so another may have it too
+
 	caller *caller // nil if its context never ends
 	place  int     // among the caller's calls
 
@@ -136,10 +139,8 @@ func (p *Pipeline) give(byClient map[string][]*call) {
 	giveAll := func(calls []*call) {
 		p.callers.end(calls)
 		for i, c := range calls {
-			if calls[i] = nil; c.err == nil {
-				p.stats.answered(loop.Now() - c.arrived)
-			}
-			p.giveAnswer(c)
+			calls[i] = nil
+			p.giveOne(c)
 		}
 	}
 	for client, calls := range byClient {
@@ -151,4 +152,15 @@ func (p *Pipeline) give(byClient map[string][]*call) {
 	for _, calls := range byClient {
 		giveAll(calls)
 	}
+}
+
+func (p *Pipeline) giveOne(c *call) {
+	if c.isAnothers {
+		c.done(c.result, c.err)
+		return
+	}
+	if c.weakenIfTakenBack(); c.err == nil {
+		p.stats.answered(loop.Now() - c.arrived)
+	}
+	p.giveAnswer(c)
 }

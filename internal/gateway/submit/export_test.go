@@ -1,11 +1,16 @@
 package submit
 
 import (
+	"context"
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // Refuse goes on as if the pool had told a transaction to try again.
@@ -35,3 +40,19 @@ func (p *Pipeline) Crowd(client string) {
 }
 
 var NewWithShards = newPipeline
+
+// Starve has the gateway find itself short of cores until the context ends.
+func (p *Pipeline) Starve(ctx context.Context) {
+	go func() {
+		for range wait.Every(ctx, time.Millisecond) {
+			p.forwarder.Checked(time.Second)
+		}
+	}()
+	time.Sleep(2 * time.Second)
+}
+
+// Forwarded counts the sends that it has passed on.
+func (p *Pipeline) Forwarded() int { return int(p.forwarder.Forwarded.Load()) }
+
+// WouldForward reports whether it would now pass on this one.
+func (p *Pipeline) WouldForward(raw []byte) bool { return p.forwarder.Wants(crypto.Keccak256Hash(raw)) }

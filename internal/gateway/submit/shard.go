@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -26,8 +27,9 @@ const (
 
 // A shard is one of txpool.Shards, and its loop.
 type shard struct {
-	world  *world
-	intake intake
+	world       *world
+	intake      intake
+	isCongested atomic.Bool // as its pool said after its last step
 
 	// Only the world's loop may use these.
 	pool      *txpool.Pool

@@ -186,6 +186,12 @@ func (s *stats) export(f promauto.Factory) {
 	counter("joined", "Resends that got their results from the gateway that had the original.", nil, func(c *counts) uint64 { return c.Joined })
 	counter("adopted", "Orphans taken over.", nil, func(c *counts) uint64 { return c.Adopted })
 	counter("bulk_pages", "Pages of a contract's state that were fetched in bulk.", nil, func(c *counts) uint64 { return c.Pages })
+	forwarder := s.pipeline.forwarder
+	counter("forwarded", "Sends that this gateway has passed to another, since it was short of cores.", nil, func(*counts) uint64 { return forwarder.Forwarded.Load() })
+	counter("taken_back", "Those of them that the other gave no answer to.", nil, func(*counts) uint64 { return forwarder.TakenBack.Load() })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_core_wait_seconds", Help: "How long new transactions have lately waited for a core, up to 0.04."}, func() float64 {
+		return forwarder.Wait().Seconds()
+	})
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "weft_gateway_busy_seconds_total", Help: "Time for which the pool's loops have worked, on average."}, func() float64 {
 		var busy time.Duration
 		for _, shard := range s.pipeline.shards {

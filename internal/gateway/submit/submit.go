@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/attempt/remote"
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/dryrun"
+	"weft.dev/weft/internal/gateway/forward"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/share"
@@ -45,6 +46,8 @@ type Pipeline struct {
 	copies  copies
 	answers answers
 	grown   chan struct{}
+
+	forwarder *forward.Forwarder
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
@@ -55,10 +58,10 @@ func New(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota
 func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, meter *quota.Meter, shards int) *Pipeline {
 	c := cache.New(env.TagSeed, runner.Codes())
 	p := &Pipeline{env: env, stopped: ctx, cache: c, callers: callers{byLeft: map[<-chan struct{}]*caller{}}, grown: make(chan struct{}, 1)}
-	p.stats = newStats(p)
+	p.stats, p.forwarder = newStats(p), forward.New(env.Network)
 	p.copies.init(env)
 	config := txpool.Config{
-		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c,
+		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c, Checked: p.forwarder.Checked,
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
 	}
 	if meter != nil {
@@ -71,7 +74,9 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 		s.world.lane = standby
 		go s.world.Run(ctx, func() time.Duration {
 			defer p.giveAnswers()
-			return s.pool.Flush()
+			due := s.pool.Flush()
+			s.isCongested.Store(s.pool.IsCongested())
+			return due
 		})
 	}
 
@@ -86,6 +91,9 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 		p.postToAll(func(pool *txpool.Pool) { pool.HearBacklog(news) })
 		reply(new(protocol.None), nil)
 	})
+	protocol.Forward.HandleInline(env.Server, p.serveForwarded)
+	p.forwarder.Serve(env.Server, p.isWell)
+	go p.forwarder.Run(ctx)
 	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
 	go p.adoptOrphans(ctx)
@@ -140,19 +148,31 @@ func (g guide) Load(client string, address common.Address) {
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
 // as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
 func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, done func(txpool.Result, error)) {
+	c, err := p.newCall(raw, done)
+	if err != nil {
+		done(txpool.Result{}, txpool.Invalid{Err: err})
+		return
+	}
+	c.Client, c.Key, c.Patience, c.RunBy, c.Unread, c.Missed = identity.Of(ctx), identity.KeyOf(ctx), patience, runBy, share.Unread(ctx), share.Missed(ctx)
+	if !p.forwards(ctx, c) {
+		p.unlessRefusedElsewhere(ctx, c)
+	}
+}
+
+// newCall returns an error for bytes that can never execute.
+func (p *Pipeline) newCall(raw []byte, done func(txpool.Result, error)) (*call, error) {
 	tx, err := evm.Skim(raw)
 	checked := err != nil || len(raw) > evm.MaxTxBytes
 	if checked { // which finds the words that clients expect
 		if tx, err = evm.Check(raw, p.env.Cluster.ChainID); err != nil {
-			done(txpool.Result{}, txpool.Invalid{Err: err})
-			return
+			return nil, err
 		}
 	}
 	tx.Hash = crypto.Keccak256Hash(raw)
-	c := &call{Request: txpool.Request{Tx: tx, Checked: checked, Client: identity.Of(ctx), Key: identity.KeyOf(ctx), Patience: patience, RunBy: runBy, Unread: share.Unread(ctx), Missed: share.Missed(ctx)}, arrived: loop.Now(), done: done}
+	c := &call{Request: txpool.Request{Tx: tx, Checked: checked}, arrived: loop.Now(), done: done}
 	c.Done = func(result txpool.Result, err error) { p.answer(c, result, err) }
 	c.home = p.shards[p.pools.Home(tx.Hash)]
-	p.unlessRefusedElsewhere(ctx, c)
+	return c, nil
 }
 
 // Send is Receive for a caller that waits.

@@ -212,6 +212,9 @@ func (p *Pool) taskDone(t *draft.Task, q *fair.Queue[*job]) {
 	if t.Runs {
 		j.client.cost += (took - j.client.cost) / 8
 	}
+	if t.Checks && p.config.Checked != nil && !j.isSlow() && len(j.requests) > 0 {
+		p.config.Checked(j.requests[0].Queued + p.age(j) - t.Took)
+	}
 	if t.Invalid != nil {
 		p.end(j, Invalid{t.Invalid})
 		return

@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/bids"
 	"weft.dev/weft/internal/gateway/recall"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
@@ -202,8 +201,7 @@ func (p *Pool) answerAsker(r *Request, result *Result, err error) {
 	number := p.originals.peerNumber(r.asker)
 	g, original := p.originals.peers[number-1], protocol.Original{Ticket: r.ticket, Hash: r.Tx.Hash}
 	if o := result.Outcome; err == nil && o.Msgsize() <= recall.LargestKeptBytes {
-		original.Sender, original.Place = result.Tx.From, result.Place
-		original.Outcome = &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output, Growth: o.Growth}
+		original.Sender, original.Place, original.Outcome = result.Tx.From, result.Place, result.ForReceipt()
 	}
 	news := p.newsFor(g)
 	news.Originals = append(news.Originals, original)

@@ -103,6 +103,8 @@ type Config struct {
 	Charged func(client string, tx *evm.Tx) protocol.Payer
 	// RefusedElsewhere, if set, finds out which of some transactions other gateways have lately refused. It is like a method of World.
 	RefusedElsewhere func(hashes []common.Hash, done func([]RefusedCopy))
+	// Checked, if set, is told how long each new transaction has waited for its first core. Clients with slow runs are left out: they wait for their own.
+	Checked func(waited time.Duration)
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
 	Ended func(common.Hash, *Timeline)
 }
@@ -220,6 +222,9 @@ func (p *Pool) Flush() time.Duration {
 	}
 	return due
 }
+
+// IsCongested reports whether the log is so slow to answer this pool that no new transaction gets a core.
+func (p *Pool) IsCongested() bool { return p.finisher.IsCongested() }
 
 // Load has the next page of a contract fetched, as far as the client's share allows.
 func (p *Pool) Load(client string, address common.Address) { p.fetcher.Load(client, address) }

@@ -69,6 +69,12 @@ type Result struct {
 	RetryAfter time.Duration
 }
 
+// ForReceipt returns as much of the Outcome as another gateway needs.
+func (r *Result) ForReceipt() *entry.Outcome {
+	o := r.Outcome
+	return &entry.Outcome{Position: o.Position, Verdict: o.Verdict, GasUsed: o.GasUsed, Logs: o.Logs, Output: o.Output, Growth: o.Growth}
+}
+
 // An Invalid is the error for bytes that can never execute.
 type Invalid struct{ Err error }
 

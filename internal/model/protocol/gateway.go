@@ -135,3 +135,34 @@ type Original struct {
 	Place   entry.Place
 	Outcome *entry.Outcome // final, and as much of it as a receipt needs
 }
+
+//msgp:tuple ForwardRequest ForwardReply CoreWaitReply
+
+var (
+	// Forward has another gateway take a client's send. After an error the transaction may yet run.
+	Forward = rpc.Define[ForwardRequest, ForwardReply](180, "Forward", gateway)
+	// CoreWait asks a gateway whether it has cores for that. An error means that it is in no state to serve.
+	CoreWait = rpc.Define[None, CoreWaitReply](181, "CoreWait", gateway)
+)
+
+// A ForwardRequest is all that a send is, once its gateway has counted the call and checked the key.
+type ForwardRequest struct {
+	Raw      []byte
+	Client   string
+	Key      APIKeyID
+	Patience time.Duration // or 0 for no end
+	RunBy    entry.Deadline
+}
+
+// A ForwardReply has an Outcome or a Refusal. Without either, the Patience has run out.
+type ForwardReply struct {
+	Sender  common.Address
+	Place   entry.Place
+	Outcome *entry.Outcome // final, and as much of it as a receipt needs
+	IsNew   bool           // it had not run when the request came
+	Refusal *Refusal
+	Saved   bool // only if the Patience has run out
+}
+
+// A CoreWaitReply says how long a gateway's new transactions have lately waited for a core.
+type CoreWaitReply struct{ Wait time.Duration }

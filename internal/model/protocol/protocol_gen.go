@@ -3167,6 +3167,42 @@ func (z *CopiesRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CoreWaitReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Wait)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CoreWaitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wait")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CoreWaitReply) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CreditReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -7039,6 +7075,194 @@ func (z *ForerunnerHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForerunnerHealth) Msgsize() (s int) {
 	s = 1 + 5 + msgp.Uint64Size + 4 + msgp.Uint64Size + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForwardReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if z.Outcome == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Outcome.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsNew)
+	if z.Refusal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refusal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Saved)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForwardReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	bts, err = z.Place.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Outcome = nil
+	} else {
+		if z.Outcome == nil {
+			z.Outcome = new(entry.Outcome)
+		}
+		bts, err = z.Outcome.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outcome")
+			return
+		}
+	}
+	z.IsNew, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsNew")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Refusal = nil
+	} else {
+		if z.Refusal == nil {
+			z.Refusal = new(Refusal)
+		}
+		bts, err = z.Refusal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
+	z.Saved, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Saved")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForwardReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + z.Place.Msgsize()
+	if z.Outcome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Outcome.Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Refusal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refusal.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ForwardRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, z.Raw)
+	o = msgp.AppendString(o, z.Client)
+	o = msgp.AppendUint64(o, uint64(z.Key))
+	o = msgp.AppendDuration(o, z.Patience)
+	o, err = z.RunBy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RunBy")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Raw, bts, err = msgp.ReadBytesBytes(bts, z.Raw)
+	if err != nil {
+		err = msgp.WrapError(err, "Raw")
+		return
+	}
+	z.Client, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		z.Key = APIKeyID(zb0002)
+	}
+	z.Patience, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Patience")
+		return
+	}
+	bts, err = z.RunBy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RunBy")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ForwardRequest) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.DurationSize + z.RunBy.Msgsize()
 	return
 }
 
