@@ -9,8 +9,8 @@ import (
 // A record costs every sequencer a sync and several messages, and wakes every reader of the log, however little it holds.
 // So the leader lets requests gather between proposals, and does so for longer as the load rises and cores become scarce.
 const (
-	// More and smaller proposals would only queue for the same sync.
-	leastGap = 500 * time.Microsecond
+	// A write of the log takes about leastGap, so more and smaller proposals would only queue for it.
+	leastGap = time.Millisecond
 	mostGap  = 2 * time.Millisecond
 	// The gap is in proportion to the load, and is mostGap at this many bytes of requests in a block, or about 30,000 tx/s.
 	busyBlockBytes = 3 << 20

@@ -5,6 +5,18 @@ import (
 	"time"
 )
 
+func TestOnlyASubmitThatIsDueWakesTheLoop(t *testing.T) {
+	in := inbox{filled: make(chan struct{}, 1), open: true}
+	in.gather(time.Now().Add(time.Hour))
+	if err := in.addSubmit(submit{}); err != nil || len(in.filled) > 0 || !in.waiting() {
+		t.Fatalf("a submit that must gather got %v, and left %d wake-ups", err, len(in.filled))
+	}
+	in.gather(time.Now())
+	if err := in.addSubmit(submit{}); err != nil || len(in.filled) == 0 {
+		t.Fatalf("a submit that is due got %v, and no wake-up", err)
+	}
+}
+
 func TestRequestsGatherOnlyUnderLoad(t *testing.T) {
 	var g gathering
 	var stamp time.Duration

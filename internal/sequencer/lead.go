@@ -24,6 +24,7 @@ const (
 	maxReads  = 1 << 16
 	// maxConfirmations matters only while no quorum answers.
 	maxConfirmations = 32
+	confirmEvery     = 500 * time.Microsecond
 )
 
 var (
@@ -59,10 +60,12 @@ type inbox struct {
 	submits []submit
 	reads   []read
 	bytes   int // of all open submits, here or further on
+	// Until gatherUntil the loop would leave the submits here, so none wakes it. It has set its alarm for then.
+	gatherUntil time.Time
 }
 
-// add runs put on an inbox that is open and has room.
-func (in *inbox) add(put func()) error {
+// add runs put on an inbox that is open and has room. That reports whether the loop should wake.
+func (in *inbox) add(put func() (isDue bool)) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	switch {
@@ -71,7 +74,9 @@ func (in *inbox) add(put func()) error {
 	case in.bytes > openBytes || len(in.reads) > maxReads:
 		return rpc.Errorf(rpc.NotReady, "%v", raftloop.ErrBusy)
 	}
-	put()
+	if !put() {
+		return nil
+	}
 	select {
 	case in.filled <- struct{}{}:
 	default:
@@ -80,9 +85,22 @@ func (in *inbox) add(put func()) error {
 }
 
 func (in *inbox) addRead(r read) {
-	if err := in.add(func() { in.reads = append(in.reads, r) }); err != nil {
+	if err := in.add(func() bool { in.reads = append(in.reads, r); return true }); err != nil {
 		r(nil, err)
 	}
+}
+
+func (in *inbox) addSubmit(s submit) error {
+	return in.add(func() bool {
+		in.submits, in.bytes = append(in.submits, s), in.bytes+s.bytes
+		return !time.Now().Before(in.gatherUntil) // an idle process's timers are up to a millisecond late
+	})
+}
+
+func (in *inbox) gather(until time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.gatherUntil = until
 }
 
 func (in *inbox) takeRound() (r *round, more bool) {
@@ -190,8 +208,7 @@ func (s *sequencer) submit(request *protocol.SubmitRequest, reply func(*protocol
 		return
 	}
 	request = request.Pack() // gateways and lanes have done so already
-	call, in := submit{request, request.Msgsize(), reply}, &s.inbox
-	if err := in.add(func() { in.submits, in.bytes = append(in.submits, call), in.bytes+call.bytes }); err != nil {
+	if err := s.inbox.addSubmit(submit{request, request.Msgsize(), reply}); err != nil {
 		reply(nil, err)
 	}
 }
@@ -301,8 +318,10 @@ func (s *sequencer) propose(now time.Time) time.Duration {
 			return untilBlock
 		}
 	} else if wait := l.gathering.wait(now, len(l.rounds) > 0); wait > 0 {
+		s.inbox.gather(now.Add(wait))
 		return wait
 	}
+	s.inbox.gather(now)
 	for more := true; more; {
 		var r *round
 		r, more = s.inbox.takeRound()
@@ -345,7 +364,7 @@ func (l *leadership) take(record consensus.Record) (r *round) {
 // answer to the last such question, which would cost each read half a round trip more.
 func (s *sequencer) confirm(now time.Time) {
 	l := s.lead
-	if n := len(l.confirmations); n >= maxConfirmations || n > 0 && now.Sub(l.askedAt) < leastGap {
+	if n := len(l.confirmations); n >= maxConfirmations || n > 0 && now.Sub(l.askedAt) < confirmEvery {
 		return
 	}
 	if reads := s.inbox.takeReads(); reads != nil {

@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -41,11 +42,12 @@ func BenchmarkOpenLoad(b *testing.B) {
 	if b.N == 1 { // the trial run is not worth the setup
 		return
 	}
-	c := nodetest.New(b, cluster.Shape{Sequencers: 3, Gateways: *openFinishers})
+	c := nodetest.New(b, cluster.Shape{Sequencers: 3, Gateways: *openFinishers, Forerunners: 3}) // or the sequencers would carry those
 	c.File.SimulatedRTTMicros = openRTT.Microseconds()
 	if err := c.File.Save(c.Path); err != nil {
 		b.Fatal(err)
 	}
+	process.PaceCollector(cluster.Gateway)
 	processes := startOnDisk(b, c)
 	finishers := make([]*pacedFinisher, *openFinishers)
 	for i := range finishers {
@@ -95,13 +97,13 @@ func startOnDisk(b *testing.B, c *nodetest.Cluster) (processes []int) {
 			})
 			continue
 		}
-		process := exec.CommandContext(b.Context(), *openProgram, "run", "--cluster", c.Path, "--name", n.Name, "--dir", dir)
-		process.Stderr = b.Output()
-		if err := process.Start(); err != nil {
+		run := exec.CommandContext(b.Context(), *openProgram, "run", "--cluster", c.Path, "--name", n.Name, "--dir", dir)
+		run.Stderr = os.Stderr
+		if err := run.Start(); err != nil {
 			b.Fatal(err)
 		}
-		b.Cleanup(func() { _ = process.Wait() }) // it has been killed
-		processes = append(processes, process.Process.Pid)
+		b.Cleanup(func() { _ = run.Wait() }) // it has been killed
+		processes = append(processes, run.Process.Pid)
 	}
 	return processes
 }

@@ -77,8 +77,9 @@ type sequencer struct {
 	lead       *leadership // nil unless this node leads
 	readToken  uint64      // the last given to Raft, in any term
 	transport  transport
-	relayedSeq uint64 // the end of the relay's log at the start
-	lost       string // why this leader must not go on
+	unwritten  []*consensus.Write // not yet given to the writer. Each CanWait
+	relayedSeq uint64             // the end of the relay's log at the start
+	lost       string             // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.
@@ -214,6 +215,7 @@ func (s *sequencer) tick() {
 	}
 	s.standstill.Tick()
 	s.noteArrivals()
+	s.startWrites()
 	s.Raft.Tick()
 	s.clock.Read(s.moment())
 	switch {
@@ -231,9 +233,7 @@ func (s *sequencer) tick() {
 // flush passes on the work that Raft has for the others.
 func (s *sequencer) flush() {
 	out := s.raftMemo.Output(s.clock)
-	if len(out.Writes) > 0 {
-		raftloop.Put(s.Ctx, s.writes, out.Writes)
-	}
+	s.addWrites(out.Writes...)
 	for _, m := range out.Messages {
 		s.send(m)
 	}
@@ -255,6 +255,21 @@ func (s *sequencer) flush() {
 	s.followStatus()
 }
 
+// addWrites keeps the writes in order. Each commit brings one that would wake two goroutines and the leader for nothing.
+func (s *sequencer) addWrites(writes ...*consensus.Write) {
+	s.unwritten = append(s.unwritten, writes...)
+	if slices.ContainsFunc(writes, func(w *consensus.Write) bool { return !w.CanWait() }) {
+		s.startWrites()
+	}
+}
+
+func (s *sequencer) startWrites() {
+	if len(s.unwritten) > 0 {
+		raftloop.Put(s.Ctx, s.writes, s.unwritten)
+		s.unwritten = nil
+	}
+}
+
 func (s *sequencer) followStatus() {
 	status, leading := s.Raft.Status(), s.Raft.Leading()
 	if status.Leader != 0 && s.metrics.noteLeader(status.Term) {
@@ -273,7 +288,7 @@ func (s *sequencer) followStatus() {
 		}
 	}
 	if s.Status.Forgot && !status.Forgot {
-		raftloop.Put(s.Ctx, s.writes, []*consensus.Write{{CaughtUp: true}})
+		s.addWrites(&consensus.Write{CaughtUp: true})
 	}
 	if status.Recovered && !s.Status.Recovered {
 		s.standstill.NoteRecovered()

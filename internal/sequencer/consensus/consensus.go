@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -71,6 +72,13 @@ type Write struct {
 	then     []*pb.Message
 
 	replaces bool // it has a record in Memo.Instead
+}
+
+// CanWait reports whether only a repeated acknowledgement depends on the write, as when a follower has heard of a commit.
+// The caller may save work, and leave such a write until the next one, or until the next tick.
+func (w *Write) CanWait() bool {
+	isAwaited := func(m *pb.Message) bool { return m.GetType() != pb.MsgAppResp || m.GetReject() }
+	return w.Snapshot == nil && len(w.Entries) == 0 && !w.Sync && !w.CaughtUp && !slices.ContainsFunc(w.then, isAwaited)
 }
 
 // A Message holds one of Raft, Survey, Report and Pledges. Snapshots leave without their

@@ -29,3 +29,14 @@ func TestASurveyAddsUpOnlyAnswersOfLivesThatOverlap(t *testing.T) {
 		t.Fatal("the third round was not enough")
 	}
 }
+
+func TestNothingWaitsForAWriteThatCanWait(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.holdsWrites = true
+	leader, others := w.roles()
+	w.isolate(leader)
+	w.progress(others...)
+	if w.counts["held writes"] == 0 {
+		t.Error("no write could wait")
+	}
+}

@@ -37,6 +37,7 @@ type world struct {
 	memos          bool             // the machines keep them; otherwise each start follows a loss of power
 	authors        map[*Memo]uint64 // the life that wrote each
 	foundersDiffer bool
+	holdsWrites    bool // one that CanWait is made only before one that does not
 
 	// If there are outsiders, they and the machines are notaries.
 	outsiders         []*machine
@@ -159,6 +160,10 @@ func (w *world) deliver(message Message) {
 
 func (w *world) serve(m *machine) {
 	for len(m.unsaved) > 0 && w.rand.Float64() >= w.delay {
+		if w.holdsWrites && !slices.ContainsFunc(m.unsaved, func(write *Write) bool { return !write.CanWait() }) {
+			w.counts["held writes"]++
+			break
+		}
 		write := m.unsaved[0]
 		m.state = cmp.Or(write.State, m.state)
 		if write.Sync || write.Snapshot != nil || len(write.Entries) > 0 || raft.MustSync(m.state, m.disk.State, 0) {
