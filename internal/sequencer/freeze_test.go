@@ -18,6 +18,13 @@ import (
 type freezingGroup struct {
 	*group
 	thawsAt sync.Map // by name
+	loses   sync.Map // by name: the percentage of its time that a hypervisor takes
+	stolen  sync.Map // by name
+}
+
+type stolenTime struct {
+	at    time.Time
+	total time.Duration
 }
 
 func newFreezingGroup(t *testing.T, sequencers int) *freezingGroup {
@@ -26,6 +33,13 @@ func newFreezingGroup(t *testing.T, sequencers int) *freezingGroup {
 		if at, found := g.thawsAt.Load(name); found {
 			time.Sleep(time.Until(at.(time.Time)))
 		}
+	}
+	c.Stolen = func(name string) time.Duration { // only that node's meter calls it
+		last, _ := g.stolen.LoadOrStore(name, stolenTime{at: time.Now()})
+		percent, _ := g.loses.LoadOrStore(name, 0)
+		now := stolenTime{time.Now(), last.(stolenTime).total + time.Since(last.(stolenTime).at)*time.Duration(percent.(int))/100}
+		g.stolen.Store(name, now)
+		return now.total
 	}
 	g.group = startGroup(t, c, Run)
 	for name := range g.envs {
@@ -117,5 +131,64 @@ func TestFreezesChangeNoLeaderIfThatWouldNotHelp(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestALeaderThatLosesMuchOfItsTimeHandsOverOnlyToOneThatLosesFarLess(t *testing.T) {
+	if clocktest.Run(t, TestALeaderThatLosesMuchOfItsTimeHandsOverOnlyToOneThatLosesFarLess) {
+		return
+	}
+	// The leader's percentage comes first. The value is the index of the one that should lead.
+	for percents, want := range map[[3]int]int{{50, 15, 3}: 2, {45, 15, 50}: 1, {15, 0, 0}: 0, {50, 35, 40}: 0} {
+		t.Run(fmt.Sprint(percents), func(t *testing.T) {
+			g := newFreezingGroup(t, 3)
+			leader, followers := g.roles()
+			names := append([]string{leader}, followers...)
+			for i, name := range names {
+				g.loses.Store(name, percents[i])
+			}
+			if changes := g.changesIn(3 * time.Second); changes != min(want, 1) || g.gateway.Leader().Name != names[want] {
+				t.Fatalf("after 3 s and %d changes %s leads, and not %s", changes, g.gateway.Leader().Name, names[want])
+			}
+			if changes := g.changesIn(35 * time.Second); changes > 0 {
+				t.Errorf("the leader changed %d more times", changes)
+			}
+			g.checkAll()
+		})
+	}
+}
+
+func TestASlowLeadersHeirIsNotOneThatLosesMuchOfItsTime(t *testing.T) {
+	if clocktest.Run(t, TestASlowLeadersHeirIsNotOneThatLosesMuchOfItsTime) {
+		return
+	}
+	for unlucky := range 2 {
+		t.Run(fmt.Sprint(unlucky), func(t *testing.T) {
+			g := newFreezingGroup(t, 3)
+			leader, followers := g.roles()
+			g.loses.Store(followers[unlucky], 45)
+			g.changesIn(2 * time.Second)
+			g.keepFreezing(time.Minute, leader)
+			if changes := g.changesIn(2 * time.Second); changes != 1 || g.gateway.Leader().Name != followers[1-unlucky] {
+				t.Errorf("after %d changes %s leads, and %s loses its time", changes, g.gateway.Leader().Name, followers[unlucky])
+			}
+		})
+	}
+}
+
+func TestTheLeadSeldomGoesRoundIfLeadingIsWhatLosesTime(t *testing.T) {
+	if clocktest.Run(t, TestTheLeadSeldomGoesRoundIfLeadingIsWhatLosesTime) {
+		return
+	}
+	g, changes := newFreezingGroup(t, 3), 0
+	for range 25 {
+		for name := range g.envs {
+			g.loses.Store(name, 0)
+		}
+		g.loses.Store(g.gateway.Leader().Name, 50)
+		changes += g.changesIn(time.Second)
+	}
+	if changes == 0 || changes > 3 {
+		t.Errorf("the leader changed %d times in 25 s", changes)
 	}
 }

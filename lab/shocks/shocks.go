@@ -32,6 +32,7 @@ var shocks = []shock{
 	{"starved-leader", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.Leader, n.starve) }},
 	{"starved-lane", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.lane, n.starve) }},
 	{"frozen-leader", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.Leader, n.freeze) }},
+	{"halved-leader", signals, func(c *bench.Config, n network) { strike(c, 8*time.Second, n.Leader, n.halve) }},
 	{"frozen-lane", signals, func(c *bench.Config, n network) { strike(c, 6*time.Second, n.lane, n.freeze) }},
 	{"frozen-relay", signals, frozen(cluster.Relay)},
 	{"frozen-forerunner", signals, frozen(cluster.Forerunner)},
@@ -107,6 +108,11 @@ func (n network) starve(ctx context.Context, name string) (mend func(), err erro
 
 func (n network) freeze(ctx context.Context, name string) (mend func(), err error) {
 	return n.stopOften(ctx, name, 60*time.Millisecond, 300*time.Millisecond)
+}
+
+// halve takes half of a node's time, in stops that are too short for freezes.
+func (n network) halve(ctx context.Context, name string) (mend func(), err error) {
+	return n.stopOften(ctx, name, 15*time.Millisecond, 30*time.Millisecond)
 }
 
 func (n network) stopOften(ctx context.Context, name string, stopped, period time.Duration) (mend func(), err error) {

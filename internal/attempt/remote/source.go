@@ -13,6 +13,8 @@ const (
 	// After a follower has failed, the leader is asked for so long, and twice as long after each further failure.
 	firstFallback   = 250 * time.Millisecond
 	longestFallback = 8 * time.Second
+	// A follower is left for its loss at most so often, since nothing may be known of the next.
+	leaveEvery = 4 * time.Second
 )
 
 // An updateSource decides which sequencer a node reads the updates from. It is a step function, and its zero value is ready.
@@ -30,7 +32,8 @@ type updateSource struct {
 	owed   uint64
 	owedBy time.Duration
 
-	failures    int // each turns to the next follower
+	turns       int           // each is to the next follower
+	stayUntil   time.Duration // whatever the follower loses
 	fallback    time.Duration
 	leaderUntil time.Duration
 }
@@ -63,10 +66,17 @@ func (s *updateSource) followerAnswered(now time.Duration, seq, knownSeq uint64)
 	}
 }
 
+// compare takes how much of their time the follower and the next one lose.
+func (s *updateSource) compare(now time.Duration, own, next detector.Loss) {
+	if now >= s.stayUntil && own.FarAbove(next) {
+		s.turns, s.stayUntil = s.turns+1, now+leaveEvery
+	}
+}
+
 func (s *updateSource) followerFailed(now time.Duration) {
 	if hasServed := now-s.leaderUntil > firstFallback; hasServed {
 		s.fallback = 0
 	}
 	s.fallback = min(max(2*s.fallback, firstFallback), longestFallback)
-	s.failures, s.leaderUntil = s.failures+1, now+s.fallback
+	s.turns, s.leaderUntil = s.turns+1, now+s.fallback
 }

@@ -3,6 +3,8 @@ package remote
 import (
 	"testing"
 	"time"
+
+	"weft.dev/weft/internal/platform/detector"
 )
 
 const ms = time.Millisecond
@@ -13,7 +15,7 @@ func readFor(pageBytes int, lags ...time.Duration) (fromLeader, stale float64) {
 	const trip, whole = 2 * ms, time.Minute
 	var s updateSource
 	for now := time.Minute; now < time.Minute+whole; {
-		took, lag := trip, lags[s.failures%len(lags)]
+		took, lag := trip, lags[s.turns%len(lags)]
 		switch {
 		case !s.wantsFollower(now):
 			s.leaderAnswered(trip)
@@ -31,6 +33,33 @@ func readFor(pageBytes int, lags ...time.Duration) (fromLeader, stale float64) {
 		}
 	}
 	return fromLeader, stale
+}
+
+func TestAFollowerThatLosesHalfItsTimeIsLeft(t *testing.T) {
+	for _, c := range []struct {
+		lost      [2]detector.Loss
+		isKnown   bool // of the follower that is not being read
+		mostTurns int
+		want      int
+	}{
+		{[2]detector.Loss{50, 10}, true, 1, 1},
+		{[2]detector.Loss{50, 10}, false, 1, 1},
+		{[2]detector.Loss{15, 0}, true, 0, 0},
+		{[2]detector.Loss{50, 40}, true, 0, 0},
+		{[2]detector.Loss{50, 40}, false, 16, -1},
+	} {
+		var s updateSource
+		for now := time.Duration(0); now < time.Minute; now += 2 * ms {
+			var next detector.Loss
+			if c.isKnown {
+				next = c.lost[(s.turns+1)%2]
+			}
+			s.compare(now, c.lost[s.turns%2], next)
+		}
+		if s.turns > c.mostTurns || c.want >= 0 && s.turns%2 != c.want {
+			t.Errorf("%+v: the reader turned %d times", c, s.turns)
+		}
+	}
 }
 
 func TestTheLeaderServesABusyLogOnlyIfNoFollowerDoes(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"weft.dev/weft/internal/attempt/cache"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -59,5 +60,16 @@ func followerFor(network *peers.Network, source *updateSource, now time.Duration
 	if len(followers) == 0 {
 		return nil
 	}
-	return followers[source.failures%len(followers)]
+	if next := followers[(source.turns+1)%len(followers)]; next.State() == detector.Healthy {
+		source.compare(now, lossOf(followers[source.turns%len(followers)]), lossOf(next))
+	}
+	return followers[source.turns%len(followers)]
+}
+
+// lossOf is 0 for a node that has not been heard lately.
+func lossOf(m *peers.Member) detector.Loss {
+	if report, recent := m.Report(); recent {
+		return report.Lost
+	}
+	return 0
 }

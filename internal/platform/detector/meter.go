@@ -58,6 +58,7 @@ type Meter struct {
 	frozen  [meterSlots]time.Duration // likewise: the time that each lost in freezes
 	next    int                       // the index of the oldest
 	typical time.Duration             // the result, but see relapsedUntil
+	losses  losses
 
 	sampledAt  time.Duration // 0 before the first sample
 	sampledCPU time.Duration
@@ -82,12 +83,14 @@ type Sample struct {
 	HasWork bool          // its main loop is at work, or should be
 	HasRole bool          // it leads, or serves as a lane
 	CPU     time.Duration // that its process has used in all
+	Stolen  time.Duration // from each of its machine's cores in all, on average. Only a sample that ends a slot needs it: see EndsSlot
 }
 
 // Add takes a sample.
 func (m *Meter) Add(now time.Duration, s Sample) {
 	if m.sampledAt == 0 {
 		m.sampledAt, m.openedAt, m.cpuBefore = now, now, s.CPU
+		m.losses.stolenBefore = s.Stolen
 	}
 	gap := now - m.sampledAt
 	m.longest, m.longestStop, m.sampledAt = max(m.longest, s.Waited), max(m.longestStop, gap-SampleEvery), now
@@ -110,10 +113,11 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		m.longest = max(m.longest, m.longestStop)
 	}
 	for range min(ended, mostSlotsPerStop) {
+		m.losses.add(m.next, now-m.openedAt, m.late, s.Stolen)
 		m.frozen[m.next], m.lost = min(m.lost, mostFrozenPerSlot), 0
 		m.slots[m.next], m.next = max(m.longest, m.probeWaited), (m.next+1)%meterSlots
 	}
-	m.slotCPU = (s.CPU - m.cpuBefore) / ended
+	m.slotCPU, m.losses.stolenBefore = (s.CPU-m.cpuBefore)/ended, s.Stolen
 	m.openedAt, m.cpuBefore = m.openedAt+ended*meterSlot, s.CPU
 	m.longest, m.longestStop, m.sampled, m.late, m.hadWork = 0, 0, 0, 0, 0
 	sorted := m.slots
@@ -123,6 +127,11 @@ func (m *Meter) Add(now time.Duration, s Sample) {
 		frozen += lost
 	}
 	m.setTypical(now, max(sorted[meterSlots/2], frozen/freezesToBeSlow), s.HasRole)
+}
+
+// EndsSlot reports whether a sample that is taken now would.
+func (m *Meter) EndsSlot(now time.Duration) bool {
+	return m.sampledAt == 0 || now-m.openedAt >= meterSlot
 }
 
 // isFreeze takes a gap between samples, and the CPU time that the process used in it. A sample is also late if it waits behind the
@@ -158,6 +167,9 @@ func (m *Meter) setTypical(now, waited time.Duration, hasRole bool) {
 
 // Waited is for the node's Report.
 func (m *Meter) Waited() time.Duration { return m.typical }
+
+// Lost is for the node's Report too. It is that of a typical tenth of a second.
+func (m *Meter) Lost() Loss { return m.losses.typical() }
 
 // IsSlow reports whether a node whose work waits for so long is lagging.
 func IsSlow(waited time.Duration) bool { return waited >= Timeout }

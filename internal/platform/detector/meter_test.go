@@ -140,3 +140,30 @@ func TestNoTwoNodesYieldToEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALastingLossOfTimeCounts(t *testing.T) {
+	for name, c := range map[string]struct {
+		on   machine
+		want bool
+	}{
+		"a well machine":         {well, false},
+		"stops of 20 ms in 40":   {stopping(20*ms, 40*ms, true), true},
+		"stops of 7 ms in 14":    {stopping(7*ms, 14*ms, true), true},
+		"a pause in every 2 s":   {stopping(500*ms, 2*time.Second, true), false},
+		"half is stolen, finely": {func(since time.Duration) (bool, Sample) { return true, Sample{Stolen: time.Hour + since/2} }, true},
+		"a tenth is stolen":      {func(since time.Duration) (bool, Sample) { return true, Sample{Stolen: time.Hour + since/10} }, false},
+	} {
+		var m Meter
+		for now := ms; now < 10*time.Second; now += ms {
+			if runs, s := c.on(now); runs && now >= m.sampledAt+SampleEvery {
+				if !m.EndsSlot(now) {
+					s.Stolen = 0
+				}
+				m.Add(now, s)
+			}
+			if now > time.Second && m.Lost().FarAbove(0) != c.want {
+				t.Fatalf("%s: after %v it has lost %d%%", name, now, m.Lost())
+			}
+		}
+	}
+}

@@ -47,6 +47,8 @@ type Report struct {
 	// Waited is how long its oldest work has been held up by its own machine: by its disk, or for want of CPU time.
 	// Work that only queues behind other work does not count, since any node in its place would have the same queue.
 	Waited time.Duration
+	// Lost is 0 unless the node has a Meter. It has no part in its State.
+	Lost Loss
 }
 
 // A Row is the evidence about one node. The zero value is a healthy node. Only one Table may be given it.

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"weft.dev/weft/internal/model/entry"
@@ -13,31 +15,38 @@ import (
 )
 
 // MeasureSpeed has the node's replies say how fast it works, until the context ends. It wakes a hundred times a second, so it is
-// only for the roles that the whole network waits for. position may take no lock, and sample leaves the CPU time out.
+// only for the roles that the whole network waits for. position may take no lock, and sample leaves out the CPU time and the stolen time.
 //
 // The samples are taken on a goroutine of their own. On one of the role's loops they would be late under mere overload too.
 func (e *Env) MeasureSpeed(ctx context.Context, position func() entry.Position, sample func() detector.Sample) {
+	var lost atomic.Uint32
+	e.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_lost_ratio", Help: "The share of its time that a sequencer or a lane typically loses to its machine's neighbours."},
+		func() float64 { return float64(lost.Load()) / 100 })
 	e.Server.SetReporter(func() detector.Report {
-		return detector.Report{Position: position(), Waited: e.Network.OwnWait()}
+		return detector.Report{Position: position(), Waited: e.Network.OwnWait(), Lost: detector.Loss(lost.Load())}
 	})
 	sleep, cpu := time.Sleep, workers.CPUTime
 	if e.sleep != nil {
 		sleep, cpu = e.sleep, func() time.Duration { return 0 }
 	}
-	take := func() detector.Sample {
-		s := sample()
-		s.CPU = cpu()
-		return s
+	var meter detector.Meter
+	began := time.Now()
+	take := func() (time.Duration, detector.Sample) {
+		now, s := time.Since(began), sample()
+		if s.CPU = cpu(); e.stolen != nil && meter.EndsSlot(now) {
+			s.Stolen = e.stolen()
+		}
+		return now, s
 	}
 	go func() {
-		var meter detector.Meter
-		for began := time.Now(); ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			sleep(detector.SampleEvery)
-			meter.Add(time.Since(began), take())
+			meter.Add(take())
+			lost.Store(uint32(meter.Lost()))
 			e.Network.SetOwnWait(meter.Waited())
 			if meter.WantsProbe(time.Since(began)) {
 				spin(detector.ProbeWork)
-				meter.Probed(time.Since(began), take())
+				meter.Probed(take())
 			}
 		}
 	}()

@@ -49,7 +49,8 @@ type Env struct {
 	memoPath   string
 	logOfData  func(*Env) uint64
 	clockError func() time.Duration
-	sleep      func(time.Duration) // see Config.Sleep
+	sleep      func(time.Duration)  // see Config.Sleep
+	stolen     func() time.Duration // see Config.Stolen
 	roster     roster.Keeper
 	logTime    logTimeEstimate
 	notary     notaryBook

@@ -59,7 +59,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	process.Tune(ctx, self, file)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
 	keys := certs.Beside(clusterFile)
-	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: memo.Path(keys, name), ClockSynchronised: synchronised, Hurry: interrupted}, nil
+	return Config{Self: self, Cluster: file, Certs: keys, FS: vfs.Default, Sockets: sockets.TCP, Dir: dir, Log: log, Memo: memo.Path(keys, name), ClockSynchronised: synchronised, Hurry: interrupted, Stolen: process.StolenTime}, nil
 }
 
 // A Config is what Serve makes an Env from.
@@ -82,6 +82,8 @@ type Config struct {
 	ClockError func() time.Duration
 	// Sleep is for tests, which freeze a node with it. The meter then sleeps by it, and finds that the process uses no CPU time.
 	Sleep func(time.Duration)
+	// Stolen, if set, is process.StolenTime.
+	Stolen func() time.Duration
 	// ClockSynchronised gives the answer of Env.ClockIsSynchronised. Without it, that is no.
 	ClockSynchronised func() bool
 	// Confirms is for tests. Questions on these topics count as answered at once.
@@ -136,7 +138,7 @@ func serveOnce(ctx context.Context, c Config, role Role) error {
 
 	registry := prometheus.NewRegistry()
 	env := &Env{
-		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, sleep: c.Sleep, memoPath: c.Memo, logOfData: c.LogOfData,
+		Self: c.Self, Cluster: c.Cluster, FS: c.FS, Sockets: c.Sockets, Dir: c.Dir, Home: filepath.Dir(c.Certs), Log: c.Log, clockError: c.ClockError, sleep: c.Sleep, stolen: c.Stolen, memoPath: c.Memo, logOfData: c.LogOfData,
 		TagSeed: tagSeed,
 		Server:  &rpc.Server{Delay: c.Cluster.SimulatedDelay()},
 		Network: peers.New(c.Cluster, c.Self.Name, identity).Over(c.Sockets),

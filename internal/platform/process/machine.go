@@ -2,6 +2,7 @@ package process
 
 import (
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -29,8 +30,14 @@ func RegisterMetrics(registry *prometheus.Registry) {
 	}))
 }
 
+// StolenTime returns for how long each of the machine's cores has had work while the hypervisor ran something else, on average.
+func StolenTime() time.Duration {
+	t := readMachineTime()
+	return time.Duration(t.stolen / max(t.cores, 1) * float64(time.Second))
+}
+
 // A machineTime is the seconds of all the machine's cores so far, and parts of those.
-type machineTime struct{ all, stolen, idle, own, programs, kernel, disk float64 }
+type machineTime struct{ all, stolen, idle, own, programs, kernel, disk, cores float64 }
 
 // readMachineTime returns zeros if the system does not tell, as only Linux does.
 func readMachineTime() machineTime {
@@ -45,7 +52,7 @@ func readMachineTime() machineTime {
 	cpu := stat.CPUTotal // the time of its own guests is part of User and Nice
 	t := machineTime{
 		programs: cpu.User + cpu.Nice, kernel: cpu.System + cpu.IRQ + cpu.SoftIRQ, stolen: cpu.Steal,
-		idle: cpu.Idle + cpu.Iowait, disk: cpu.Iowait, own: workers.CPUTime().Seconds(),
+		idle: cpu.Idle + cpu.Iowait, disk: cpu.Iowait, own: workers.CPUTime().Seconds(), cores: float64(len(stat.CPU)),
 	}
 	t.all = t.programs + t.kernel + t.stolen + t.idle
 	return t

@@ -29,20 +29,23 @@ func (s *Server) Report() detector.Report {
 	return detector.Report{}
 }
 
-// appendReport adds a frame whose id is the position, and whose body is the wait in microseconds.
+// appendReport adds a frame whose id is the position, and whose body is the wait in microseconds (4 bytes) and the loss (1).
 func appendReport(b []byte, report detector.Report) []byte {
 	b = binary.BigEndian.AppendUint32(b, reportBytes)
 	b = append(binary.BigEndian.AppendUint64(b, uint64(report.Position)), reportTag)
-	return binary.BigEndian.AppendUint32(b, uint32(min(max(report.Waited.Microseconds(), 0), 1<<32-1)))
+	return append(binary.BigEndian.AppendUint32(b, uint32(min(max(report.Waited.Microseconds(), 0), 1<<32-1))), byte(report.Lost))
 }
 
-const reportBytes = 4
+const waitBytes, reportBytes = 4, 5
 
 // parseReport ignores what a later release may have added to the body.
 func parseReport(id uint64, body []byte) detector.Report {
 	report := detector.Report{Position: entry.Position(id)}
-	if len(body) >= reportBytes {
+	if len(body) >= waitBytes {
 		report.Waited = time.Duration(binary.BigEndian.Uint32(body)) * time.Microsecond
+	}
+	if len(body) >= reportBytes {
+		report.Lost = detector.Loss(body[waitBytes])
 	}
 	return report
 }

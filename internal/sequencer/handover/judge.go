@@ -1,5 +1,6 @@
 // Package handover decides when a leader gives the lead to another sequencer: when it hangs, has no room, is reached by
-// fewer gateways, or is far slower than the others. A wrong decision costs one change of leader, and never a record.
+// fewer gateways, is far slower than the others, or loses far more of its time.
+// A wrong decision costs one change of leader, and never a record.
 package handover
 
 import (
@@ -52,6 +53,7 @@ type Judge struct {
 	heirs    []uint64  // if this node leads, those that could take over and would not hand straight back
 	slowAt   time.Time // when it last handed over because its links were slow
 	trial    uint64    // the end of the log when a far quicker heir was first seen, or 0 while there is none
+	loss     lossWatch
 }
 
 type heardFitness struct {
@@ -106,6 +108,7 @@ func (j *Judge) gateways() int {
 type condition struct {
 	protocol.Fitness
 	waited time.Duration
+	lost   detector.Loss
 	known  bool // it has lately been heard
 }
 
@@ -136,15 +139,19 @@ func (j *Judge) followersConditions() (all []condition) {
 
 func (j *Judge) conditionOf(id uint64) condition {
 	if id == j.Raft.ID {
-		return condition{j.own, j.Env.Network.OwnWait(), true}
+		return condition{j.own, j.Env.Network.OwnWait(), j.Env.Server.Report().Lost, true}
 	}
 	m, heard := j.Member(id), j.peers[id]
 	if m == nil || time.Since(heard.at) >= fitnessLasts {
 		return condition{}
 	}
 	report, recent := m.Report() // from its replies to heartbeats
-	return condition{heard.Fitness, report.Waited, recent}
+	return condition{heard.Fitness, report.Waited, report.Lost, recent}
 }
+
+func (j *Judge) isSlow(id uint64) bool { return detector.IsSlow(j.conditionOf(id).waited) }
+
+func (j *Judge) lossOf(id uint64) detector.Loss { return j.conditionOf(id).lost }
 
 // Tick runs on the loop, and may make Raft resign.
 func (j *Judge) Tick(leads bool) {
@@ -153,6 +160,7 @@ func (j *Judge) Tick(leads bool) {
 	if j.heirs, j.trial = j.heirs[:0], 0; !leads {
 		j.bestAt = time.Now()
 		j.full.Store(nil)
+		j.loss.since = nil
 		return
 	}
 	own, quorumHasRoom := j.conditionOf(j.Raft.ID), j.judgeRoom()
@@ -163,7 +171,9 @@ func (j *Judge) Tick(leads bool) {
 	if reach >= own.Gateways {
 		j.heirs = heirs
 	}
+	luckier := j.loss.heir(time.Now(), own.lost, slices.DeleteFunc(slices.Clone(j.heirs), j.isSlow), j.lossOf)
 	var why string
+	var isForLoss bool
 	switch {
 	case time.Since(j.handedAt) < handOverEvery:
 	case !own.works():
@@ -175,17 +185,23 @@ func (j *Judge) Tick(leads bool) {
 	case detector.IsSlow(own.waited) && isSlowerThanMost(own, j.followersConditions()):
 		why = "its disk or its cores are far slower than another's"
 		heirs = slices.DeleteFunc(slices.Clone(j.heirs), func(id uint64) bool {
-			theirs := j.conditionOf(id).waited
-			return detector.IsSlow(theirs) || !detector.ShouldYield(own.waited, theirs)
+			return j.isSlow(id) || !detector.ShouldYield(own.waited, j.conditionOf(id).waited)
 		})
 		// A follower also seems quick while the records are still on their way to it. So it must first have saved them.
 		if len(heirs) > 0 {
 			j.trial = cmp.Or(trial, j.lastProposed())
 		}
+	case luckier != 0:
+		why, heirs, isForLoss = fmt.Sprintf("its machine loses %d%% of its time, and another's %d%%", own.lost, j.lossOf(luckier)), []uint64{luckier}, true
 	}
-	if why != "" && j.Raft.ResignFor(func(heir consensus.Follower) bool { return slices.Contains(heirs, heir.ID) && heir.Match >= j.trial }) {
+	isFit := func(heir consensus.Follower) bool {
+		return slices.Contains(heirs, heir.ID) && heir.Match >= j.trial && !isOutdone(heir.ID, heirs, j.lossOf)
+	}
+	if why != "" && j.Raft.ResignFor(isFit) {
 		j.Env.Log.Warn("this sequencer hands over the lead", "why", why, "waited", own.waited)
-		j.handedAt = time.Now()
+		if j.handedAt = time.Now(); isForLoss {
+			j.loss.handedAt = j.handedAt
+		}
 	}
 }
 

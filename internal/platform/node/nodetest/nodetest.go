@@ -43,6 +43,8 @@ type Cluster struct {
 	ClockError func(name string) time.Duration
 	// AwaitThaw, if set before a node starts, is called when its meter wakes. It blocks for as long as the node is to seem frozen.
 	AwaitThaw func(name string)
+	// Stolen, if set before a node starts, says how much time its machine has lost to a hypervisor in all.
+	Stolen func(name string) time.Duration
 	// Unsynchronised, if set before a node starts, says whether its kernel calls its clock so. Otherwise none does.
 	Unsynchronised func(name string) bool
 	// Unattended, if set before a lone sequencer starts, leaves its question after a restart to the test. Otherwise that gets a yes.
@@ -136,6 +138,9 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	}
 	if wrong := c.ClockError; wrong != nil {
 		config.ClockError = func() time.Duration { return wrong(name) }
+	}
+	if stolen := c.Stolen; stolen != nil {
+		config.Stolen = func() time.Duration { return stolen(name) }
 	}
 	if await := c.AwaitThaw; await != nil {
 		config.Sleep = func(d time.Duration) { time.Sleep(d); await(name) }
