@@ -3,6 +3,7 @@ package order
 import (
 	"hash/maphash"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -31,6 +32,11 @@ type queues struct {
 	count   int
 	spare   []*queue
 	touched uint32
+
+	// old has every sender with an attempt that was placed before oldBeforeMs, and perhaps others.
+	// That time had come when the list was made, so no later attempt belongs in it.
+	old         []common.Address
+	oldBeforeMs int64
 }
 
 func hashOfSender(sender *common.Address) uint32 { return uint32(maphash.Bytes(hashSeed, sender[:])) }
@@ -110,6 +116,22 @@ func (qs *queues) all() iter.Seq2[common.Address, []*attempt] {
 			}
 		}
 	}
+}
+
+// mayHaveWaited lists at least the senders that have an attempt of that age. Every gateway asks several times
+// a second, so one search serves for half of the age.
+func (qs *queues) mayHaveWaited(ageMs, clockMs int64) []common.Address {
+	if clockMs-ageMs < qs.oldBeforeMs {
+		return qs.old
+	}
+	through := clockMs - ageMs/2
+	qs.old, qs.oldBeforeMs = nil, through
+	for sender, attempts := range qs.all() {
+		if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.PlacedMs <= through }) {
+			qs.old = append(qs.old, sender)
+		}
+	}
+	return qs.old
 }
 
 // touch loads the buckets of some senders, and the first queue of each, with many cache misses under way at once.

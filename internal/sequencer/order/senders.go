@@ -230,7 +230,8 @@ func (m *Machine) Orphans(request *protocol.OrphansRequest) *protocol.OrphansRep
 	}
 	gateways := m.live(false)
 	var addresses []common.Address
-	for address, pending := range m.senders.pending.all() {
+	for _, address := range m.senders.pending.mayHaveWaited(int64(request.AgeMs), m.clockMs) {
+		pending := m.senders.pending.of(address)
 		i := slices.IndexFunc(pending, orphaned)
 		if i >= 0 && (request.Gateway == "" || placement.Adopter(address, gateways, int((m.clockMs-pending[i].PlacedMs)/adopterTurnMs)) == request.Gateway) {
 			addresses = append(addresses, address)
