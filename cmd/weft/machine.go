@@ -7,6 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -37,9 +38,13 @@ func machineListCommand() *cobra.Command {
 		for _, n := range now.Roster.Nodes {
 			placed[cluster.CanonicalMachine(n.Machine())]++
 		}
-		fmt.Fprintln(table, "MACHINE\tNAME\tZONE\tSTATE\tNODES\tTAKES")
+		fmt.Fprintln(table, "MACHINE\tNAME\tZONE\tSTATE\tNODES\tFREE\tTAKES")
 		for _, m := range now.Roster.Fleet.Machines {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", m.Address, m.Name, m.Zone, stateOf(m, now.Silence), placed[cluster.CanonicalMachine(m.Address)], m.Roles())
+			free := "-"
+			if disk := now.Disks[m.Name]; disk.Bytes > 0 {
+				free = fmt.Sprintf("%s (%d%%)", humanize.IBytes(disk.Free), 100*disk.Free/disk.Bytes)
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\n", m.Address, m.Name, m.Zone, stateOf(m, now.Silence), placed[cluster.CanonicalMachine(m.Address)], free, m.Roles())
 		}
 		return table.Flush()
 	})

@@ -48,7 +48,8 @@ func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(replicas, r.worthApplying) {
+	cannotFit := r.reserve.LacksRoom() && r.env.Disk().Free < replicas[0].DiskBytes // to try would take the last room
+	if !cannotFit && !slices.ContainsFunc(replicas, r.worthApplying) {
 		if err := r.copyFrom(ctx, replicas); err != nil {
 			return err
 		}
@@ -71,7 +72,7 @@ func (r *replica) applyFromAny(ctx context.Context, replicas []peer) error {
 // worthApplying reports whether a peer's results are a quicker way than its snapshot.
 func (r *replica) worthApplying(p peer) bool {
 	missing := p.Results - min(p.Results, r.store.Count())
-	if r.store.Count() == 0 && missing > 0 {
+	if r.store.Count() == 0 && missing > 0 && !r.copied {
 		return false
 	}
 	return p.Oldest <= r.position()+1 && (r.copied || missing < fewResults || missing*resultCostBytes < p.DiskBytes)

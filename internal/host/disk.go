@@ -44,13 +44,15 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	damaged := scrubber.Damage() != nil
 	lastTry := h.retrying && damaged
 	h.uncompactable = h.uncompactable && damaged
-	s, err := store.Open(h.env.FS, h.folders.Path(StateFolder), store.Options{
+	done := h.reserve.MakeRoom()
+	s, err := store.Open(h.reserve.FS(), h.folders.Path(StateFolder), store.Options{
 		Log:          h.env.Log,
 		Group:        h.env.Self.Group,
 		Contradicted: h.engines.Contradicted,
 		Unfiltered:   h.retrying || damaged,
 		Uncompacted:  lastTry || h.uncompactable,
 	})
+	done()
 	// It may open if less of it is read. Or the disk may yet come back, and the store be whole.
 	h.retrying = errors.Is(err, store.ErrCorrupt) && !(&replica{host: h}).canReplaceUnopened(ctx)
 	if h.retrying {

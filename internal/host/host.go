@@ -21,6 +21,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/engine"
 	"weft.dev/weft/internal/host/folders"
+	"weft.dev/weft/internal/host/reserve"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
@@ -37,6 +38,7 @@ type host struct {
 	env     *node.Env
 	life    *lifeMetrics
 	folders *folders.Set
+	reserve *reserve.Keeper
 	replica atomic.Pointer[replica] // nil while no store is open
 	engines *engine.Series
 	relays  *relaychoice.Watcher
@@ -60,6 +62,7 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 	ctx, cancel := context.WithCancel(ctx)
 	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env), relays: relaychoice.New(env.Network, env.Log)}
 	h.engines.Miscompute = miscompute
+	h.reserve = reserve.New(env, h.folders.Path(StateFolder))
 	h.life = newLifeMetrics(h)
 	h.serveState()
 	env.OnHealth(h.describe)
@@ -74,6 +77,7 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 	upkeep.Go(func() { snapshot.Serve(ctx, env, h.checkpoint) })
 	upkeep.Go(func() { upload.Serve(ctx, env, h.freeze) })
 	upkeep.Go(func() { h.relays.Run(ctx) })
+	upkeep.Go(func() { h.keepReserve(ctx) })
 
 	for err := error(nil); ; {
 		switch err = h.useStore(ctx, errors.Is(err, errCopied) || errors.Is(err, errMended)); {
@@ -104,6 +108,7 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 func (h *host) reach(s *store.Store, p protocol.Proof) { s.Reach(h.env.Network.Reach(p)) }
 
 func (h *host) describe(health *protocol.HealthReply) {
+	health.LacksRoom, health.StoreBytes = h.reserve.LacksRoom(), h.reserve.StoreBytes()
 	if r := h.replica.Load(); r != nil {
 		health.Position = r.position()
 	}

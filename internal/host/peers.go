@@ -35,7 +35,7 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 	reply := &protocol.StockReply{
 		Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
-		Lags: r.lags.Load(),
+		Lags: r.lags.Load(), LacksRoom: h.reserve.LacksRoom(),
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
 	reply.Unchecked, reply.Abstains = !r.store.IsChecked(), r.store.Abstains(reply.At)
@@ -96,13 +96,18 @@ func (h *host) freeze(dir string) (isStillSound func() bool, _ error) {
 	return func() bool { return r.isWorthCopying() && r.store.Err() == nil }, r.store.Checkpoint(dir)
 }
 
-// checkpoint makes a snapshot.
+// checkpoint makes a snapshot. A host that lacks room may never end a sync, so it gives what is durable, and its results or the log have the rest.
 func (h *host) checkpoint(dir string) error {
 	r := h.replica.Load()
 	if !r.isWorthCopying() {
 		return h.notReady()
 	}
-	if err := r.store.Checkpoint(dir); err != nil {
+	checkpoint := r.store.Checkpoint
+	if h.reserve.LacksRoom() {
+		defer h.reserve.MakeRoom()()
+		checkpoint = r.store.CheckpointDurable
+	}
+	if err := checkpoint(dir); err != nil {
 		return err
 	}
 	if err := snapshot.MarkOrigin(h.env.FS, dir, r.origin); err != nil {

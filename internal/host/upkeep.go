@@ -87,6 +87,9 @@ func (r *replica) prune(ctx context.Context) error {
 		if r.engines.Running() == nil {
 			continue
 		}
+		if r.reserve.LacksRoom() { // its snapshots end where it is durable, and need the results since
+			before = min(before, r.store.Durable())
+		}
 		if err := r.store.Prune(before); err != nil {
 			return err
 		}

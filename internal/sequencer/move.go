@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
@@ -35,6 +37,10 @@ func (s *sequencer) serveMoves() {
 				reply(nil, err)
 				return
 			}
+		}
+		if addsState := !request.Cancel && (request.Page == nil || len(request.Page.Owners) > 0); addsState && slices.Contains(s.editor.FullGroups(), request.To) {
+			reply(&protocol.MoveReply{Refusal: fmt.Sprintf("the disks of group %d are full", request.To)}, nil)
+			return
 		}
 		if why := s.full(); why != "" && request.Page != nil { // a follower that drives the move may not know
 			reply(&protocol.MoveReply{Refusal: "the log is full: " + why}, nil)

@@ -162,7 +162,7 @@ func run(ctx context.Context, env *node.Env, c compaction) error {
 	protocol.GiveUp.Handle(env.Server, s.standstill.GiveUp)
 	env.OnHealth(func(health *protocol.HealthReply) { health.Leads, health.Full = s.Leads.Load(), s.full() })
 	for _, work := range []func() error{
-		s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.editor.WatchMachines, s.editor.Heal, s.scrubTable,
+		s.loop, s.write, s.applier.run, s.applier.saveSnapshots, s.driveMoves, s.editor.WatchMachines, s.editor.Heal, s.editor.Sweep, s.scrubTable,
 		s.notes.Save, s.examiner.SpreadLoss, s.notes.SeekKeepers, s.notaries.Seek, s.judge.WatchLinks, embedded.Wait,
 	} {
 		workers.Go(work)

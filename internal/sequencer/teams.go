@@ -19,7 +19,11 @@ import (
 )
 
 func (s *sequencer) serveTeams() {
-	serveRead(s, protocol.Teams, (*order.Machine).Teams)
+	serveRead(s, protocol.Teams, func(m *order.Machine, request *protocol.TeamsRequest) *protocol.TeamsReply {
+		reply := m.Teams(request)
+		reply.FullGroups = s.editor.FullGroups()
+		return reply
+	})
 	protocol.ExportTeams.HandleInline(s.Env.Server, func(_ context.Context, _ *protocol.None, reply func(*protocol.TeamsExport, error)) {
 		s.inbox.addRead(func(m *order.Machine, err error) {
 			if err != nil {

@@ -35,14 +35,19 @@ import (
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/nospace"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/uptime"
 )
 
 // A Meter is safe for concurrent use. Admit never waits for the network.
 type Meter struct {
+	// Full has the groups that take no more state. The leader names them with the accounts.
+	Full nospace.Groups
+
 	now    func() time.Time
 	life   uint64        // of its reports
 	loaded chan struct{} // closed once the teams are known
@@ -136,6 +141,17 @@ func (m *Meter) AdmitOnceLoaded(client string, tx *evm.Tx, predicted *evm.Result
 		return nil, protocol.Postponed
 	}
 	return m.Admit(client, tx, predicted)
+}
+
+// AdmitIfRoom returns AdmitOnceLoaded, but for first refusing what would add state to a full group. No team's account counts that.
+func (m *Meter) AdmitIfRoom(placed func() *placement.Map) func(string, *evm.Tx, *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+	groupOf := func(a common.Address) entry.Group { return placed().GroupOf(a) }
+	return func(client string, tx *evm.Tx, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
+		if refusal := m.Full.Check(tx.From, predicted, groupOf); refusal != nil {
+			return nil, refusal
+		}
+		return m.AdmitOnceLoaded(client, tx, predicted)
+	}
 }
 
 func (m *Meter) admit(client string, to *common.Address, expected use) (func(*entry.Outcome), *protocol.Refusal) {

@@ -48,6 +48,7 @@ func (m *Meter) Run(ctx context.Context, env *node.Env) {
 		<-reported.Done()
 		askedAt := m.uptime()
 		if reply, _, err := peers.AskLeader(ctx, env.Network, protocol.Teams, &protocol.TeamsRequest{After: m.knownVersion(), Vouchers: true}); err == nil {
+			m.Full.Set(reply.FullGroups)
 			m.update(reply)
 			m.renew(askedAt)
 		} else if ctx.Err() == nil {

@@ -65,7 +65,7 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
 	}
 	if meter != nil {
-		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitOnceLoaded, meter.Extend, meter.MayLead, meter.Payer
+		config.Admit, config.Extend, config.MayLead, config.Payer = meter.AdmitIfRoom(env.Network.Placement), meter.Extend, meter.MayLead, meter.Payer
 		config.Charged, config.HasSpareGas, config.IsInquiring = meter.Charged, meter.HasSpareGas, meter.IsInquiring
 	}
 	p.makeShards(ctx, shards, config, runner)

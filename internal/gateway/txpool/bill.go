@@ -94,7 +94,7 @@ func (p *Pool) admitRun(j *job, result *evm.Result) (charge func(*entry.Outcome)
 	if needsTurn && refusal == nil {
 		p.payForBacklogTurn(j, result.GasUsed)
 	}
-	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry
+	isOverRate := refusal != nil && refusal.Counted != nil && refusal.Retry && !refusal.OfSpace
 	if isOverRate && (p.isCatchingUp(j.client) || p.catchUps.HasBacklog(p.payerOf(j), p.clock.Now())) {
 		refusal.Counted.Withdraw()
 		return nil, protocol.Postponed

@@ -261,6 +261,11 @@ func (s *Store) Checkpoint(dir string) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
+	return s.CheckpointDurable(dir)
+}
+
+// CheckpointDurable is Checkpoint without a sync: the copy has what a loss of power would leave. It writes no table.
+func (s *Store) CheckpointDurable(dir string) error {
 	if err := s.enter(); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 //
 // Replicas never share a machine, and are spread evenly over the zones. Any other set has a node in each zone before it has two in one.
 // Within that, each machine gets its weight's share, in which a busy group's host counts as many.
+// A host goes only where it fits, and within its zone to a disk that stays under 80% full if there is one.
 package layout
 
 import (
@@ -67,9 +68,10 @@ type Layout struct {
 	sites     []*site
 	byAddress map[string]*site // by cluster.CanonicalMachine
 	sets      map[Set][]member
-	extra     map[Set]int     // how many more nodes each host of a busy group counts as
-	listening map[string]bool // addresses with their ports. Those of a node that has left stay taken, as it may still run
-	stems     map[string]bool // names without their machine's, of present and former nodes
+	extra     map[Set]int            // how many more nodes each host of a busy group counts as
+	stores    map[entry.Group]uint64 // see Measure
+	listening map[string]bool        // addresses with their ports. Those of a node that has left stay taken, as it may still run
+	stems     map[string]bool        // names without their machine's, of present and former nodes
 }
 
 // A site is a machine with what has been placed on it.
@@ -79,6 +81,9 @@ type site struct {
 	total  int
 	extra  int // the sum of its hosts' Layout.extra
 	firsts int // nodes that are the first of their set
+
+	disk    protocol.Disk // less what the plan has put on it
+	leaving uint64        // the bytes of the hosts that the plan has taken off it
 }
 
 type member struct {
@@ -149,6 +154,7 @@ func (l *Layout) Leave(n cluster.Node) {
 		if m.name == n.Name && m.site != nil {
 			m.site.nodes[n.Role]--
 			m.site.total--
+			m.site.leaving += l.bytesOf(n)
 			m.site.extra -= l.extra[SetOf(n)]
 		}
 		return m.name == n.Name
@@ -160,7 +166,7 @@ func (l *Layout) Choose(n cluster.Node) (_ cluster.Machine, found bool) {
 	var best *site
 	var bestCost []float64
 	for _, s := range l.sites {
-		if !l.admits(s, n) {
+		if !l.admits(s, n) || !l.fits(s, n) {
 			continue
 		}
 		if cost := l.cost(s, n); best == nil || slices.Compare(cost, bestCost) < 0 {
@@ -173,7 +179,7 @@ func (l *Layout) Choose(n cluster.Node) (_ cluster.Machine, found bool) {
 	return best.Machine, true
 }
 
-// Admits reports whether Choose could give the node to a machine.
+// Admits reports whether Choose could give the node to a machine, if that had room.
 func (l *Layout) Admits(m cluster.Machine, n cluster.Node) bool {
 	s := l.byAddress[cluster.CanonicalMachine(m.Address)]
 	return s != nil && l.admits(s, n)
@@ -205,6 +211,9 @@ func (l *Layout) cost(s *site, n cluster.Node) []float64 {
 	if SetOf(n).AreReplicas() {
 		cost[0] = inZone
 	}
+	if n.Role == cluster.Host {
+		cost = slices.Insert(cost, 1, map[bool]float64{true: 1}[l.wouldBeTight(s, n)])
+	}
 	if n.Role == cluster.History { // its large writes must not delay the syncs that every transaction waits for
 		busy := s.nodes[cluster.Gateway] + s.nodes[cluster.Lane] + s.nodes[cluster.Forerunner] + s.nodes[cluster.Relay]
 		cost = slices.Insert(cost, 1, float64(s.nodes[cluster.Sequencer]), float64(min(busy, 1)))
@@ -224,6 +233,7 @@ func (l *Layout) Put(set Set, name string, m cluster.Machine) cluster.Node {
 		n.RPC = l.TakePort(m.Address, true)
 	}
 	l.note(n)
+	l.Expect(n)
 	return n
 }
 
@@ -235,6 +245,9 @@ func (l *Layout) Place(n cluster.Node) (cluster.Node, error) {
 	}
 	if n.Name == "" {
 		n.Name = "a new " + string(n.Role)
+	}
+	if slices.ContainsFunc(l.sites, func(s *site) bool { return l.admits(s, n) }) {
+		return n, fmt.Errorf("no machine is left for %s: those that could run it have no room on their disks", n.Name)
 	}
 	if placed := len(l.sets[SetOf(n)]); placed > 0 {
 		return n, fmt.Errorf("no machine is left for %s: only %d may run a %s, and replicas never share one", n.Name, placed, n.Role)

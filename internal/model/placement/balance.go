@@ -12,8 +12,9 @@ import (
 
 // A Weight is what a group has of something that should be even, such as bytes or entries a second.
 type Weight struct {
-	Group entry.Group
-	Total float64
+	Group  entry.Group
+	Total  float64
+	IsFull bool // so it is given nothing
 	// Contracts has the part of some heavy contracts. The rest is taken to be spread evenly over the addresses that are not pinned.
 	Contracts map[common.Address]float64
 }
@@ -36,6 +37,19 @@ func (m *Map) Halves(g entry.Group) (halves []entry.Range) {
 		}
 	}
 	return halves
+}
+
+// Half returns gifts of about half of a group's weight, without their recipient. A contract of well over half stays, and the rest goes.
+func (m *Map) Half(w Weight) (gifts []Gift) {
+	half, least := w.Total/2, w.Total/100
+	for spare, wanted := m.stockOf(w), half; wanted >= least; {
+		r, weight := spare.take(least, wanted, wanted+(tolerance-1)*half)
+		if weight == 0 {
+			break
+		}
+		wanted, gifts = wanted-weight, append(gifts, Gift{Range: r, From: w.Group, Weight: weight})
+	}
+	return gifts
 }
 
 func widthOf(r entry.Range) float64 {
@@ -67,7 +81,7 @@ func (m *Map) Even(weights []Weight, least float64) (gifts []Gift) {
 		for spare := m.stockOf(*heavy); heavy.Total-mean >= least; {
 			light := heavy
 			for j := range weights {
-				if weights[j].Total < light.Total {
+				if weights[j].Total < light.Total && !weights[j].IsFull {
 					light = &weights[j]
 				}
 			}

@@ -131,3 +131,30 @@ func BenchmarkGroupOf(b *testing.B) {
 	}
 	b.Run("every group split", lookUp)
 }
+
+func TestASplitGoesByBytes(t *testing.T) {
+	m := placement.New(1)
+	large := common.Address{0xf0}
+	for size, want := range map[float64]struct {
+		given float64
+		moves bool
+	}{0: {500, false}, 400: {500, true}, 700: {300, false}} {
+		w, given, moves := placement.Weight{Total: 1000}, 0.0, false
+		if size > 0 {
+			w.Contracts = map[common.Address]float64{large: size}
+		}
+		for _, gift := range m.Half(w) {
+			given, moves = given+gift.Weight, moves || size > 0 && gift.Range.Contains(large)
+		}
+		if isNear := given > want.given-15 && given < want.given+15; !isNear || moves && !want.moves {
+			t.Errorf("with a contract of %v in 1000, %v is given, and the contract: %v", size, given, moves)
+		}
+	}
+}
+
+func TestAFullGroupIsGivenNothing(t *testing.T) {
+	gifts := placement.New(3).Even([]placement.Weight{{Group: 0, Total: 900}, {Group: 1, IsFull: true}, {Group: 2, Total: 100}}, 1)
+	if len(gifts) == 0 || slices.ContainsFunc(gifts, func(g placement.Gift) bool { return g.To == 1 }) {
+		t.Errorf("got %v", gifts)
+	}
+}

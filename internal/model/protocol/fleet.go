@@ -20,10 +20,23 @@ var (
 	ChangeFleet = rpc.Define[FleetRequest, FleetReply](202, "ChangeFleet", operator)
 	// Join is answered by the leader, if the caller's certificate is that of an invitation.
 	Join = rpc.Define[JoinRequest, JoinReply](203, "Join", cluster.Guest).ForAnyCertificate()
+	// TellFull says that the caller's group is to be given no more state for a few seconds, because its disks are nearly full.
+	TellFull = rpc.Define[None, None](204, "TellFull", host)
 )
 
-// AttendEvery is the time between a machine's heartbeats.
-const AttendEvery = 500 * time.Millisecond
+const (
+	// AttendEvery is the time between a machine's heartbeats.
+	AttendEvery = 500 * time.Millisecond
+	// TellFullEvery is the time between a host's looks at its disk.
+	TellFullEvery = time.Second
+)
+
+// A Disk is a file system's size, and what is left of it. Both are 0 if they are unknown.
+type Disk struct{ Bytes, Free uint64 }
+
+// Reserve returns the room that a host keeps beside a store of some size: for saved transactions, compactions, and the moves that make room.
+// A small store needs no tenth of a large disk.
+func (d Disk) Reserve(storeBytes uint64) uint64 { return min(d.Bytes/10, 1<<30+storeBytes/2) }
 
 // A Fleet is the machines that run whatever the log assigns to them, and what the healer is doing with them.
 // Only sequencers keep it. Its lists are shared with snapshots, so Clone it before a change.
@@ -74,6 +87,14 @@ type MachineState struct {
 	Invitation *Invitation // until its token has been used
 	Restart    uint64      // the last rolling restart that has reached it
 	Grants     []Grant
+	Leftovers  []Leftover `msg:",omitempty"` // it is never changed in place
+}
+
+// A Leftover is the folder of a node that the healer has removed, until its machine has deleted it.
+type Leftover struct {
+	Node  string
+	Role  cluster.Role
+	Group entry.Group
 }
 
 // An Invitation lets one machine fetch its key.
@@ -169,7 +190,9 @@ func (f *Fleet) Usable(except []string) (machines []cluster.Machine) {
 
 // An Attendance says that a machine is alive.
 type Attendance struct {
-	Restart uint64 // its nodes have started since it was given this MachineState.Restart
+	Restart uint64   // its nodes have started since it was given this MachineState.Restart
+	Disk    Disk     // that of its nodes' folders
+	Deleted []string // of the last Assignment.Delete
 }
 
 // An Assignment is what one sequencer has applied of a machine's orders.
@@ -181,6 +204,7 @@ type Assignment struct {
 	Restart uint64
 	Grants  []Grant
 	Stop    []string // nodes that are not to run, although they are listed
+	Delete  []string // removed nodes whose folders may be deleted now, but not later
 }
 
 // A Silence lists, by name, the machines that are not heard.
@@ -230,6 +254,7 @@ type FleetReply struct {
 	Roster   Roster
 	Silence  Silence
 	Restarts map[string]uint64 // each machine's last Attendance.Restart, by name
+	Disks    map[string]Disk   // likewise
 	Healing  []string          // as in HealthReply
 }
 

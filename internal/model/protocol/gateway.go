@@ -25,6 +25,8 @@ type Refusal struct {
 	OfRun bool `msg:"-"`
 	// OfPredictions means that there would be room but for the state that unfinished transactions are expected to add.
 	OfPredictions bool `msg:"-"`
+	// OfSpace means that a group's disks are full, and no quota is the cause.
+	OfSpace bool `msg:"-"`
 }
 
 func (r *Refusal) Error() string { return r.Message }

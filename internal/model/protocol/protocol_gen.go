@@ -790,9 +790,9 @@ func (z AnswerReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Roster"
-	o = append(o, 0x87, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x88, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Roster)
 	// string "Fleet"
 	o = append(o, 0xa5, 0x46, 0x6c, 0x65, 0x65, 0x74)
@@ -826,6 +826,12 @@ func (z *Assignment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stop)))
 	for za0002 := range z.Stop {
 		o = msgp.AppendString(o, z.Stop[za0002])
+	}
+	// string "Delete"
+	o = append(o, 0xa6, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Delete)))
+	for za0003 := range z.Delete {
+		o = msgp.AppendString(o, z.Delete[za0003])
 	}
 	return
 }
@@ -951,6 +957,25 @@ func (z *Assignment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Delete":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delete")
+				return
+			}
+			if cap(z.Delete) >= int(zb0005) {
+				z.Delete = (z.Delete)[:zb0005]
+			} else {
+				z.Delete = make([]string, zb0005)
+			}
+			for za0003 := range z.Delete {
+				z.Delete[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delete", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -973,16 +998,35 @@ func (z *Assignment) Msgsize() (s int) {
 	for za0002 := range z.Stop {
 		s += msgp.StringPrefixSize + len(z.Stop[za0002])
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Delete {
+		s += msgp.StringPrefixSize + len(z.Delete[za0003])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Attendance) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Attendance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 3
 	// string "Restart"
-	o = append(o, 0x81, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
 	o = msgp.AppendUint64(o, z.Restart)
+	// string "Disk"
+	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
+	// map header, size 2
+	// string "Bytes"
+	o = append(o, 0x82, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Disk.Bytes)
+	// string "Free"
+	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+	o = msgp.AppendUint64(o, z.Disk.Free)
+	// string "Deleted"
+	o = append(o, 0xa7, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
+	for za0001 := range z.Deleted {
+		o = msgp.AppendString(o, z.Deleted[za0001])
+	}
 	return
 }
 
@@ -1010,6 +1054,60 @@ func (z *Attendance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Restart")
 				return
 			}
+		case "Disk":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disk")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Bytes":
+					z.Disk.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disk", "Bytes")
+						return
+					}
+				case "Free":
+					z.Disk.Free, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disk", "Free")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disk")
+						return
+					}
+				}
+			}
+		case "Deleted":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deleted")
+				return
+			}
+			if cap(z.Deleted) >= int(zb0003) {
+				z.Deleted = (z.Deleted)[:zb0003]
+			} else {
+				z.Deleted = make([]string, zb0003)
+			}
+			for za0001 := range z.Deleted {
+				z.Deleted[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deleted", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1023,8 +1121,11 @@ func (z *Attendance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Attendance) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size
+func (z *Attendance) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Deleted {
+		s += msgp.StringPrefixSize + len(z.Deleted[za0001])
+	}
 	return
 }
 
@@ -4056,6 +4157,67 @@ func (z *DisclosuresRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Disk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Bytes"
+	o = append(o, 0x82, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.Bytes)
+	// string "Free"
+	o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+	o = msgp.AppendUint64(o, z.Free)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Disk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		case "Free":
+			z.Free, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Free")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Disk) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Division) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -6087,9 +6249,9 @@ func (z *Fleet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FleetReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Roster"
-	o = append(o, 0x84, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
+	o = append(o, 0x85, 0xa6, 0x52, 0x6f, 0x73, 0x74, 0x65, 0x72)
 	o, err = z.Roster.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Roster")
@@ -6109,11 +6271,24 @@ func (z *FleetReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendUint64(o, za0002)
 	}
+	// string "Disks"
+	o = append(o, 0xa5, 0x44, 0x69, 0x73, 0x6b, 0x73)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Disks)))
+	for za0003, za0004 := range z.Disks {
+		o = msgp.AppendString(o, za0003)
+		// map header, size 2
+		// string "Bytes"
+		o = append(o, 0x82, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendUint64(o, za0004.Bytes)
+		// string "Free"
+		o = append(o, 0xa4, 0x46, 0x72, 0x65, 0x65)
+		o = msgp.AppendUint64(o, za0004.Free)
+	}
 	// string "Healing"
 	o = append(o, 0xa7, 0x48, 0x65, 0x61, 0x6c, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Healing)))
-	for za0003 := range z.Healing {
-		o = msgp.AppendString(o, z.Healing[za0003])
+	for za0005 := range z.Healing {
+		o = msgp.AppendString(o, z.Healing[za0005])
 	}
 	return
 }
@@ -6176,22 +6351,79 @@ func (z *FleetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Restarts[za0001] = za0002
 			}
-		case "Healing":
+		case "Disks":
 			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disks")
+				return
+			}
+			if z.Disks == nil {
+				z.Disks = make(map[string]Disk, zb0003)
+			} else if len(z.Disks) > 0 {
+				clear(z.Disks)
+			}
+			for zb0003 > 0 {
+				var za0004 Disk
+				zb0003--
+				var za0003 string
+				za0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks")
+					return
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0003)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Disks", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Bytes":
+						za0004.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Disks", za0003, "Bytes")
+							return
+						}
+					case "Free":
+						za0004.Free, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Disks", za0003, "Free")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Disks", za0003)
+							return
+						}
+					}
+				}
+				z.Disks[za0003] = za0004
+			}
+		case "Healing":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Healing")
 				return
 			}
-			if cap(z.Healing) >= int(zb0003) {
-				z.Healing = (z.Healing)[:zb0003]
+			if cap(z.Healing) >= int(zb0005) {
+				z.Healing = (z.Healing)[:zb0005]
 			} else {
-				z.Healing = make([]string, zb0003)
+				z.Healing = make([]string, zb0005)
 			}
-			for za0003 := range z.Healing {
-				z.Healing[za0003], bts, err = msgp.ReadStringBytes(bts)
+			for za0005 := range z.Healing {
+				z.Healing[za0005], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Healing", za0003)
+					err = msgp.WrapError(err, "Healing", za0005)
 					return
 				}
 			}
@@ -6216,9 +6448,16 @@ func (z *FleetReply) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Uint64Size
 		}
 	}
+	s += 6 + msgp.MapHeaderSize
+	if z.Disks != nil {
+		for za0003, za0004 := range z.Disks {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size
+		}
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.Healing {
-		s += msgp.StringPrefixSize + len(z.Healing[za0003])
+	for za0005 := range z.Healing {
+		s += msgp.StringPrefixSize + len(z.Healing[za0005])
 	}
 	return
 }
@@ -7727,8 +7966,8 @@ func (z *Head) Msgsize() (s int) {
 func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(41)
+	var zb0001Mask uint64 /* 41 bits */
 	_ = zb0001Mask
 	if z.Questions == nil {
 		zb0001Len--
@@ -7742,17 +7981,29 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Backup == nil {
+	if z.FullGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
+	if z.LacksRoom == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.StoreBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
+	if z.Backup == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
 	if z.Forerunner == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.Life == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7873,6 +8124,24 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "OldestBlock"
 		o = append(o, 0xab, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 		o = msgp.AppendUint64(o, z.OldestBlock)
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "FullGroups"
+			o = append(o, 0xaa, 0x46, 0x75, 0x6c, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FullGroups)))
+			for za0005 := range z.FullGroups {
+				o = msgp.AppendUint16(o, uint16(z.FullGroups[za0005]))
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "LacksRoom"
+			o = append(o, 0xa9, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x52, 0x6f, 0x6f, 0x6d)
+			o = msgp.AppendBool(o, z.LacksRoom)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "StoreBytes"
+			o = append(o, 0xaa, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendUint64(o, z.StoreBytes)
+		}
 		// string "StateBytes"
 		o = append(o, 0xaa, 0x53, 0x74, 0x61, 0x74, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
 		if z.StateBytes == nil {
@@ -7883,16 +8152,16 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Largest"
 		o = append(o, 0xa7, 0x4c, 0x61, 0x72, 0x67, 0x65, 0x73, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Largest)))
-		for za0005 := range z.Largest {
+		for za0006 := range z.Largest {
 			// map header, size 2
 			// string "Address"
 			o = append(o, 0x82, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-			o = msgp.AppendBytes(o, (z.Largest[za0005].Address)[:])
+			o = msgp.AppendBytes(o, (z.Largest[za0006].Address)[:])
 			// string "Bytes"
 			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-			o = msgp.AppendUint64(o, z.Largest[za0005].Bytes)
+			o = msgp.AppendUint64(o, z.Largest[za0006].Bytes)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Backup"
 			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
 			if z.Backup == nil {
@@ -7921,7 +8190,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Forerunner"
 			o = append(o, 0xaa, 0x46, 0x6f, 0x72, 0x65, 0x72, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 			if z.Forerunner == nil {
@@ -7934,7 +8203,7 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Life"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x66, 0x65)
 			o = msgp.AppendUint64(o, z.Life)
@@ -7948,14 +8217,14 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waits"
 		o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
-		for za0007 := range z.Waits {
+		for za0008 := range z.Waits {
 			// map header, size 2
 			// string "UpToMs"
 			o = append(o, 0x82, 0xa6, 0x55, 0x70, 0x54, 0x6f, 0x4d, 0x73)
-			o = msgp.AppendFloat64(o, z.Waits[za0007].UpToMs)
+			o = msgp.AppendFloat64(o, z.Waits[za0008].UpToMs)
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendUint64(o, z.Waits[za0007].Count)
+			o = msgp.AppendUint64(o, z.Waits[za0008].Count)
 		}
 		// string "InFlight"
 		o = append(o, 0xa8, 0x49, 0x6e, 0x46, 0x6c, 0x69, 0x67, 0x68, 0x74)
@@ -7963,9 +8232,9 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "States"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x74, 0x65, 0x73)
 		o = msgp.AppendMapHeader(o, uint32(len(z.States)))
-		for za0008, za0009 := range z.States {
-			o = msgp.AppendString(o, za0008)
-			o = msgp.AppendInt(o, za0009)
+		for za0009, za0010 := range z.States {
+			o = msgp.AppendString(o, za0009)
+			o = msgp.AppendInt(o, za0010)
 		}
 		// string "Backlog"
 		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
@@ -7973,21 +8242,21 @@ func (z *HealthReply) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Waiting"
 		o = append(o, 0xa7, 0x57, 0x61, 0x69, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Waiting)))
-		for za0010 := range z.Waiting {
+		for za0011 := range z.Waiting {
 			// map header, size 2
 			// string "Group"
 			o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-			o = msgp.AppendUint16(o, uint16(z.Waiting[za0010].Group))
+			o = msgp.AppendUint16(o, uint16(z.Waiting[za0011].Group))
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-			o = msgp.AppendInt(o, z.Waiting[za0010].Count)
+			o = msgp.AppendInt(o, z.Waiting[za0011].Count)
 		}
 		// string "HeldUp"
 		o = append(o, 0xa6, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 		o = msgp.AppendMapHeader(o, uint32(len(z.HeldUp)))
-		for za0011, za0012 := range z.HeldUp {
-			o = msgp.AppendString(o, za0011)
-			o = msgp.AppendInt(o, za0012)
+		for za0012, za0013 := range z.HeldUp {
+			o = msgp.AppendString(o, za0012)
+			o = msgp.AppendInt(o, za0013)
 		}
 	}
 	return
@@ -8222,6 +8491,41 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OldestBlock")
 				return
 			}
+		case "FullGroups":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FullGroups")
+				return
+			}
+			if cap(z.FullGroups) >= int(zb0007) {
+				z.FullGroups = (z.FullGroups)[:zb0007]
+			} else {
+				z.FullGroups = make([]entry.Group, zb0007)
+			}
+			for za0005 := range z.FullGroups {
+				{
+					var zb0008 uint16
+					zb0008, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FullGroups", za0005)
+						return
+					}
+					z.FullGroups[za0005] = entry.Group(zb0008)
+				}
+			}
+		case "LacksRoom":
+			z.LacksRoom, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LacksRoom")
+				return
+			}
+		case "StoreBytes":
+			z.StoreBytes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreBytes")
+				return
+			}
 		case "StateBytes":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -8240,48 +8544,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Largest":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Largest")
 				return
 			}
-			if cap(z.Largest) >= int(zb0007) {
-				z.Largest = (z.Largest)[:zb0007]
+			if cap(z.Largest) >= int(zb0009) {
+				z.Largest = (z.Largest)[:zb0009]
 			} else {
-				z.Largest = make([]ContractSize, zb0007)
+				z.Largest = make([]ContractSize, zb0009)
 			}
-			for za0005 := range z.Largest {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.Largest {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Largest", za0005)
+					err = msgp.WrapError(err, "Largest", za0006)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Largest", za0005)
+						err = msgp.WrapError(err, "Largest", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Address":
-						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0005].Address)[:])
+						bts, err = msgp.ReadExactBytes(bts, (z.Largest[za0006].Address)[:])
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0005, "Address")
+							err = msgp.WrapError(err, "Largest", za0006, "Address")
 							return
 						}
 					case "Bytes":
-						z.Largest[za0005].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Largest[za0006].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0005, "Bytes")
+							err = msgp.WrapError(err, "Largest", za0006, "Bytes")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Largest", za0005)
+							err = msgp.WrapError(err, "Largest", za0006)
 							return
 						}
 					}
@@ -8298,14 +8602,14 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Backup == nil {
 					z.Backup = new(BackupNote)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Backup")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Backup")
@@ -8326,13 +8630,13 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "Position":
 						{
-							var zb0010 uint64
-							zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+							var zb0012 uint64
+							zb0012, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Backup", "Position")
 								return
 							}
-							z.Backup.Position = entry.Position(zb0010)
+							z.Backup.Position = entry.Position(zb0012)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -8396,48 +8700,48 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waits":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits")
 				return
 			}
-			if cap(z.Waits) >= int(zb0011) {
-				z.Waits = (z.Waits)[:zb0011]
+			if cap(z.Waits) >= int(zb0013) {
+				z.Waits = (z.Waits)[:zb0013]
 			} else {
-				z.Waits = make([]Bucket, zb0011)
+				z.Waits = make([]Bucket, zb0013)
 			}
-			for za0007 := range z.Waits {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.Waits {
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0007)
+					err = msgp.WrapError(err, "Waits", za0008)
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waits", za0007)
+						err = msgp.WrapError(err, "Waits", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "UpToMs":
-						z.Waits[za0007].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
+						z.Waits[za0008].UpToMs, bts, err = msgp.ReadFloat64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0007, "UpToMs")
+							err = msgp.WrapError(err, "Waits", za0008, "UpToMs")
 							return
 						}
 					case "Count":
-						z.Waits[za0007].Count, bts, err = msgp.ReadUint64Bytes(bts)
+						z.Waits[za0008].Count, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0007, "Count")
+							err = msgp.WrapError(err, "Waits", za0008, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waits", za0007)
+							err = msgp.WrapError(err, "Waits", za0008)
 							return
 						}
 					}
@@ -8450,32 +8754,32 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "States":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States")
 				return
 			}
 			if z.States == nil {
-				z.States = make(map[string]int, zb0013)
+				z.States = make(map[string]int, zb0015)
 			} else if len(z.States) > 0 {
 				clear(z.States)
 			}
-			for zb0013 > 0 {
-				var za0009 int
-				zb0013--
-				var za0008 string
-				za0008, bts, err = msgp.ReadStringBytes(bts)
+			for zb0015 > 0 {
+				var za0010 int
+				zb0015--
+				var za0009 string
+				za0009, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "States")
 					return
 				}
-				za0009, bts, err = msgp.ReadIntBytes(bts)
+				za0010, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "States", za0008)
+					err = msgp.WrapError(err, "States", za0009)
 					return
 				}
-				z.States[za0008] = za0009
+				z.States[za0009] = za0010
 			}
 		case "Backlog":
 			z.Backlog, bts, err = msgp.ReadIntBytes(bts)
@@ -8484,84 +8788,84 @@ func (z *HealthReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Waiting":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waiting")
 				return
 			}
-			if cap(z.Waiting) >= int(zb0014) {
-				z.Waiting = (z.Waiting)[:zb0014]
+			if cap(z.Waiting) >= int(zb0016) {
+				z.Waiting = (z.Waiting)[:zb0016]
 			} else {
-				z.Waiting = make([]GroupCount, zb0014)
+				z.Waiting = make([]GroupCount, zb0016)
 			}
-			for za0010 := range z.Waiting {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0011 := range z.Waiting {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Waiting", za0010)
+					err = msgp.WrapError(err, "Waiting", za0011)
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Waiting", za0010)
+						err = msgp.WrapError(err, "Waiting", za0011)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
 						{
-							var zb0016 uint16
-							zb0016, bts, err = msgp.ReadUint16Bytes(bts)
+							var zb0018 uint16
+							zb0018, bts, err = msgp.ReadUint16Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Waiting", za0010, "Group")
+								err = msgp.WrapError(err, "Waiting", za0011, "Group")
 								return
 							}
-							z.Waiting[za0010].Group = entry.Group(zb0016)
+							z.Waiting[za0011].Group = entry.Group(zb0018)
 						}
 					case "Count":
-						z.Waiting[za0010].Count, bts, err = msgp.ReadIntBytes(bts)
+						z.Waiting[za0011].Count, bts, err = msgp.ReadIntBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0010, "Count")
+							err = msgp.WrapError(err, "Waiting", za0011, "Count")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Waiting", za0010)
+							err = msgp.WrapError(err, "Waiting", za0011)
 							return
 						}
 					}
 				}
 			}
 		case "HeldUp":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HeldUp")
 				return
 			}
 			if z.HeldUp == nil {
-				z.HeldUp = make(map[string]int, zb0017)
+				z.HeldUp = make(map[string]int, zb0019)
 			} else if len(z.HeldUp) > 0 {
 				clear(z.HeldUp)
 			}
-			for zb0017 > 0 {
-				var za0012 int
-				zb0017--
-				var za0011 string
-				za0011, bts, err = msgp.ReadStringBytes(bts)
+			for zb0019 > 0 {
+				var za0013 int
+				zb0019--
+				var za0012 string
+				za0012, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HeldUp")
 					return
 				}
-				za0012, bts, err = msgp.ReadIntBytes(bts)
+				za0013, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "HeldUp", za0011)
+					err = msgp.WrapError(err, "HeldUp", za0012)
 					return
 				}
-				z.HeldUp[za0011] = za0012
+				z.HeldUp[za0012] = za0013
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -8599,7 +8903,7 @@ func (z *HealthReply) Msgsize() (s int) {
 	for za0004 := range z.Healing {
 		s += msgp.StringPrefixSize + len(z.Healing[za0004])
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 11
+	s += 5 + msgp.StringPrefixSize + len(z.Full) + 11 + msgp.Int64Size + 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize + (len(z.FullGroups) * (msgp.Uint16Size)) + 10 + msgp.BoolSize + 11 + msgp.Uint64Size + 11
 	if z.StateBytes == nil {
 		s += msgp.NilSize
 	} else {
@@ -8625,16 +8929,16 @@ func (z *HealthReply) Msgsize() (s int) {
 	}
 	s += 5 + msgp.Uint64Size + 13 + msgp.BoolSize + 13 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize + (len(z.Waits) * (14 + msgp.Float64Size + msgp.Uint64Size)) + 9 + msgp.IntSize + 7 + msgp.MapHeaderSize
 	if z.States != nil {
-		for za0008, za0009 := range z.States {
-			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + msgp.IntSize
+		for za0009, za0010 := range z.States {
+			_ = za0010
+			s += msgp.StringPrefixSize + len(za0009) + msgp.IntSize
 		}
 	}
 	s += 8 + msgp.IntSize + 8 + msgp.ArrayHeaderSize + (len(z.Waiting) * (13 + msgp.Uint16Size + msgp.IntSize)) + 7 + msgp.MapHeaderSize
 	if z.HeldUp != nil {
-		for za0011, za0012 := range z.HeldUp {
-			_ = za0012
-			s += msgp.StringPrefixSize + len(za0011) + msgp.IntSize
+		for za0012, za0013 := range z.HeldUp {
+			_ = za0013
+			s += msgp.StringPrefixSize + len(za0012) + msgp.IntSize
 		}
 	}
 	return
@@ -10223,6 +10527,84 @@ func (z *LedgerExport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Leftover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Node"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+	o = msgp.AppendString(o, z.Node)
+	// string "Role"
+	o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+	o, err = z.Role.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Role")
+		return
+	}
+	// string "Group"
+	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint16(o, uint16(z.Group))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leftover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Node":
+			z.Node, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+		case "Role":
+			bts, err = z.Role.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
+		case "Group":
+			{
+				var zb0002 uint16
+				zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = entry.Group(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Leftover) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Node) + 5 + z.Role.Msgsize() + 6 + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -11028,50 +11410,84 @@ func (z LoopReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MachineState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Machine"
-	o = append(o, 0x85, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
-	o, err = z.Machine.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Machine")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Leftovers == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "Draining"
-	o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Draining)
-	// string "Invitation"
-	o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	if z.Invitation == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// map header, size 3
-		// string "Guest"
-		o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
-		o = msgp.AppendString(o, z.Invitation.Guest)
-		// string "Sealed"
-		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
-		o = msgp.AppendBytes(o, z.Invitation.Sealed)
-		// string "Claim"
-		o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
-		o = msgp.AppendString(o, z.Invitation.Claim)
-	}
-	// string "Restart"
-	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint64(o, z.Restart)
-	// string "Grants"
-	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
-	for za0001 := range z.Grants {
-		// map header, size 3
-		// string "Node"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
-		o = msgp.AppendString(o, z.Grants[za0001].Node)
-		// string "Replaces"
-		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
-		o = msgp.AppendString(o, z.Grants[za0001].Replaces)
-		// string "Sealed"
-		o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
-		o = msgp.AppendBytes(o, z.Grants[za0001].Sealed)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Machine"
+		o = append(o, 0xa7, 0x4d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+		o, err = z.Machine.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Machine")
+			return
+		}
+		// string "Draining"
+		o = append(o, 0xa8, 0x44, 0x72, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Draining)
+		// string "Invitation"
+		o = append(o, 0xaa, 0x49, 0x6e, 0x76, 0x69, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		if z.Invitation == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			// map header, size 3
+			// string "Guest"
+			o = append(o, 0x83, 0xa5, 0x47, 0x75, 0x65, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Invitation.Guest)
+			// string "Sealed"
+			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBytes(o, z.Invitation.Sealed)
+			// string "Claim"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+			o = msgp.AppendString(o, z.Invitation.Claim)
+		}
+		// string "Restart"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint64(o, z.Restart)
+		// string "Grants"
+		o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
+		for za0001 := range z.Grants {
+			// map header, size 3
+			// string "Node"
+			o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+			o = msgp.AppendString(o, z.Grants[za0001].Node)
+			// string "Replaces"
+			o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x73)
+			o = msgp.AppendString(o, z.Grants[za0001].Replaces)
+			// string "Sealed"
+			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBytes(o, z.Grants[za0001].Sealed)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Leftovers"
+			o = append(o, 0xa9, 0x4c, 0x65, 0x66, 0x74, 0x6f, 0x76, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Leftovers)))
+			for za0002 := range z.Leftovers {
+				// map header, size 3
+				// string "Node"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x64, 0x65)
+				o = msgp.AppendString(o, z.Leftovers[za0002].Node)
+				// string "Role"
+				o = append(o, 0xa4, 0x52, 0x6f, 0x6c, 0x65)
+				o, err = z.Leftovers[za0002].Role.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Leftovers", za0002, "Role")
+					return
+				}
+				// string "Group"
+				o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+				o = msgp.AppendUint16(o, uint16(z.Leftovers[za0002].Group))
+			}
+		}
 	}
 	return
 }
@@ -11218,6 +11634,64 @@ func (z *MachineState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Leftovers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leftovers")
+				return
+			}
+			if cap(z.Leftovers) >= int(zb0005) {
+				z.Leftovers = (z.Leftovers)[:zb0005]
+			} else {
+				z.Leftovers = make([]Leftover, zb0005)
+			}
+			for za0002 := range z.Leftovers {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leftovers", za0002)
+					return
+				}
+				for zb0006 > 0 {
+					zb0006--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Leftovers", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Node":
+						z.Leftovers[za0002].Node, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Leftovers", za0002, "Node")
+							return
+						}
+					case "Role":
+						bts, err = z.Leftovers[za0002].Role.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Leftovers", za0002, "Role")
+							return
+						}
+					case "Group":
+						{
+							var zb0007 uint16
+							zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Leftovers", za0002, "Group")
+								return
+							}
+							z.Leftovers[za0002].Group = entry.Group(zb0007)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Leftovers", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11241,6 +11715,10 @@ func (z *MachineState) Msgsize() (s int) {
 	s += 8 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Grants {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Grants[za0001].Node) + 9 + msgp.StringPrefixSize + len(z.Grants[za0001].Replaces) + 7 + msgp.BytesPrefixSize + len(z.Grants[za0001].Sealed)
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Leftovers {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Leftovers[za0002].Node) + 5 + z.Leftovers[za0002].Role.Msgsize() + 6 + msgp.Uint16Size
 	}
 	return
 }
@@ -21498,9 +21976,9 @@ func (z Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Oldest"
-	o = append(o, 0x8c, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
+	o = append(o, 0x8d, 0xa6, 0x4f, 0x6c, 0x64, 0x65, 0x73, 0x74)
 	o = msgp.AppendUint64(o, uint64(z.Oldest))
 	// string "Stored"
 	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
@@ -21523,6 +22001,9 @@ func (z *StockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Damaged)
+	// string "LacksRoom"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x63, 0x6b, 0x73, 0x52, 0x6f, 0x6f, 0x6d)
+	o = msgp.AppendBool(o, z.LacksRoom)
 	// string "Unchecked"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Unchecked)
@@ -21621,6 +22102,12 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Damaged")
 				return
 			}
+		case "LacksRoom":
+			z.LacksRoom, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LacksRoom")
+				return
+			}
 		case "Unchecked":
 			z.Unchecked, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -21698,7 +22185,7 @@ func (z *StockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StockReply) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 3 + msgp.Uint64Size + 6 + 1 + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 
@@ -24296,8 +24783,8 @@ func (z *TeamsExport) Msgsize() (s int) {
 func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Numbers == nil {
 		zb0001Len--
@@ -24310,6 +24797,10 @@ func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.AllVouchers == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.FullGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -24375,6 +24866,14 @@ func (z *TeamsReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Unsettled)))
 		for za0005 := range z.Unsettled {
 			o = msgp.AppendUint64(o, uint64(z.Unsettled[za0005]))
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "FullGroups"
+			o = append(o, 0xaa, 0x46, 0x75, 0x6c, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FullGroups)))
+			for za0006 := range z.FullGroups {
+				o = msgp.AppendUint16(o, uint16(z.FullGroups[za0006]))
+			}
 		}
 	}
 	return
@@ -24525,6 +25024,29 @@ func (z *TeamsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Unsettled[za0005] = entry.Position(zb0008)
 				}
 			}
+		case "FullGroups":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FullGroups")
+				return
+			}
+			if cap(z.FullGroups) >= int(zb0009) {
+				z.FullGroups = (z.FullGroups)[:zb0009]
+			} else {
+				z.FullGroups = make([]entry.Group, zb0009)
+			}
+			for za0006 := range z.FullGroups {
+				{
+					var zb0010 uint16
+					zb0010, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FullGroups", za0006)
+						return
+					}
+					z.FullGroups[za0006] = entry.Group(zb0010)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -24551,7 +25073,7 @@ func (z *TeamsReply) Msgsize() (s int) {
 	for za0004 := range z.Vouchers {
 		s += z.Vouchers[za0004].Msgsize()
 	}
-	s += 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size))
+	s += 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Unsettled) * (msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.FullGroups) * (msgp.Uint16Size))
 	return
 }
 

@@ -66,7 +66,11 @@ type HealthReply struct {
 	UnsealedMs  int64        // how far history trails a relay's log, if that is much more than a segment
 	OldestBlock uint64       // the first that a relay's archive has not pruned; 0 while it has none
 
+	FullGroups []entry.Group `msg:",omitempty"` // sequencers only: see TellFull
+
 	// Hosts only.
+	LacksRoom  bool           `msg:",omitempty"` // its disk is within its reserve
+	StoreBytes uint64         `msg:",omitempty"` // what a copy of its store would take
 	StateBytes *uint64        // about what the present keys take on disk; nil until that has been measured
 	Largest    []ContractSize // as measured lately, largest first
 

@@ -202,6 +202,8 @@ type TeamsReply struct {
 	// The accounts have the charge for each entry up to Position, but for those in Unsettled. A request for the Top gets neither.
 	Position  entry.Position
 	Unsettled []entry.Position
+	// FullGroups are to be given no more state. Unlike the rest, that is not in the log: see TellFull.
+	FullGroups []entry.Group `msg:",omitempty"`
 }
 
 // A TeamsExport is the teams' part of a sequencer's snapshot. Only a sequencer can read it.

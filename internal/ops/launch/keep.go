@@ -2,6 +2,9 @@ package launch
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -42,4 +45,21 @@ func (l *Launcher) Keep(nodes []cluster.Node) (started, dismissed []string, err 
 		}
 	}
 	return started, dismissed, err
+}
+
+// Delete deletes the folder of a node that Keep is never again given, unless that is still stopping. Its log stays.
+func (l *Launcher) Delete(name string) (isGone bool, _ error) {
+	dir := NodeFolder(l.config.Dir, name)
+	if filepath.Base(dir) != name {
+		return false, fmt.Errorf("%q is not a node's name", name)
+	}
+	l.mu.Lock()
+	c := l.children[name]
+	isRunning := c != nil && c.alive()
+	l.mu.Unlock()
+	if isRunning {
+		return false, nil
+	}
+	err := os.RemoveAll(dir)
+	return err == nil, err
 }

@@ -13,11 +13,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -49,6 +52,9 @@ type agent struct {
 	restarted uint64               // the Restart of the first orders
 	source    *peers.Member        // the sequencer that has last shown a list with the version offered
 	offered   uint64
+	disk      protocol.Disk
+	toDelete  []string // the leader's last Assignment.Delete, until a step has taken it
+	deleted   []string // of the last that a step has taken
 }
 
 // Run keeps a machine's nodes running until the context ends, and tells out what it does. It calls started once it has first started them all.
@@ -74,7 +80,7 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 		return fmt.Errorf("%s has no node on the machine %q", clusterFile, address)
 	}
 	for said, more := "", true; more; more = wait.For(ctx, keepEvery) {
-		err := a.step(ctx)
+		err := errors.Join(a.tendDisk(), a.step(ctx))
 		if errors.Is(err, ErrRestart) {
 			return err
 		}
@@ -93,7 +99,7 @@ func (a *agent) beat(ctx context.Context) {
 	var open sync.Map
 	for more := true; more; more = wait.For(ctx, protocol.AttendEvery) {
 		a.mu.Lock()
-		attendance := &protocol.Attendance{Restart: a.restarted}
+		attendance := &protocol.Attendance{Restart: a.restarted, Disk: a.disk, Deleted: a.deleted}
 		a.mu.Unlock()
 		for _, m := range a.network.WithRole(cluster.Sequencer) {
 			if _, isOpen := open.LoadOrStore(m, true); !isOpen {
@@ -115,6 +121,9 @@ func (a *agent) take(from *peers.Member, orders *protocol.Assignment) {
 		a.orders, a.restarted = orders, orders.Restart
 	} else if a.orders != nil && orders.Fleet > a.orders.Fleet {
 		a.orders = orders
+	}
+	if orders.Current {
+		a.toDelete = orders.Delete
 	}
 	if orders.Roster >= a.offered {
 		a.source, a.offered = from, orders.Roster
@@ -156,12 +165,40 @@ func (a *agent) step(ctx context.Context) error {
 	}
 	started, dismissed, failure := a.launcher.Keep(nodes)
 	for _, name := range dismissed {
-		fmt.Fprintf(a.out, "Stopping %s, which is no longer to run here. Its folder stays.\n", name)
+		fmt.Fprintf(a.out, "Stopping %s, which is no longer to run here.\n", name)
 	}
 	if len(started) > 0 {
 		fmt.Fprintf(a.out, "Started %v.\n", started)
 	}
 	return errors.Join(err, failure)
+}
+
+// tendDisk deletes the folders that the leader has just named, and measures what is left.
+func (a *agent) tendDisk() (err error) {
+	a.mu.Lock()
+	names, deleted := a.toDelete, a.deleted
+	a.toDelete = nil
+	a.mu.Unlock()
+	if len(names) > 0 {
+		deleted = nil
+	}
+	for _, name := range names {
+		if slices.ContainsFunc(a.file.Nodes, func(n cluster.Node) bool { return n.Name == name }) {
+			continue // this machine's list is behind
+		}
+		isGone, failure := a.launcher.Delete(name)
+		if err = errors.Join(err, failure); isGone {
+			deleted = append(deleted, name)
+		}
+		if isGone && !slices.Contains(a.deleted, name) {
+			fmt.Fprintf(a.out, "Deleted the folder of %s, whose replacement is ready.\n", name)
+		}
+	}
+	disk := node.DiskOf(vfs.Default, a.launcher.Config().Dir)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.disk, a.deleted = disk, deleted
+	return err
 }
 
 // reread takes up a file that has changed. If the operator has copied an older list over it, only its settings are taken.

@@ -9,6 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/ethereum/go-ethereum/common"
 
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
@@ -92,11 +94,14 @@ func (e *Editor) balanceHosts(ctx context.Context, command string, by Measure, d
 		return err
 	}
 	var transfers []protocol.Transfer
-	for _, shift := range planOf(now).Even(now.Roster.Nodes) {
+	plan := planOf(now, e.askHosts())
+	for _, shift := range plan.Even(now.Roster.Nodes) {
 		fmt.Fprintf(e.out, "%s goes to %s, because %s.\n", shift.Name, shift.To.Address, shift.Why)
 		transfers = append(transfers, protocol.Transfer{Node: shift.Name, To: shift.To.Address})
 	}
-	if transfers == nil {
+	if stuck := slices.DeleteFunc(slices.Clone(now.Roster.Nodes), func(n cluster.Node) bool { return n.Archive || !plan.LacksRoom(n) }); len(stuck) > 0 {
+		fmt.Fprintf(e.out, "No other machine has room for these hosts, whose disks are full: %s. Add one with \"weft machine add\".\n", namesOf(stuck))
+	} else if transfers == nil {
 		fmt.Fprintln(e.out, "No host would be better on another machine.")
 	}
 	if dryRun {
@@ -122,8 +127,8 @@ func (e *Editor) findBusy(ctx context.Context) (busy []protocol.BusyGroup, _ err
 	return busy, err
 }
 
-// weigh measures every group. It fails if one can't be measured, since that would seem to be the lightest.
-func (e *Editor) weigh(ctx context.Context, by Measure) (weights []placement.Weight, _ error) {
+// weigh measures some groups, or else all. It fails if one can't be measured, since that would seem to be the lightest.
+func (e *Editor) weigh(ctx context.Context, by Measure, only ...entry.Group) (weights []placement.Weight, _ error) {
 	monitor := health.NewMonitor(e.network)
 	monitor.Look() // hosts measure themselves only once somebody looks
 	for looks, failures := 0, 0; looks < by.looks; {
@@ -131,7 +136,9 @@ func (e *Editor) weigh(ctx context.Context, by Measure) (weights []placement.Wei
 			return nil, ctx.Err()
 		}
 		report := monitor.Look()
-		groups := slices.DeleteFunc(slices.Clone(report.Groups), func(g health.Group) bool { return g.State == health.Removed })
+		groups := slices.DeleteFunc(slices.Clone(report.Groups), func(g health.Group) bool {
+			return g.State == health.Removed || only != nil && !slices.Contains(only, g.Number)
+		})
 		if i := slices.IndexFunc(groups, func(g health.Group) bool { return !g.IsMeasured }); i >= 0 {
 			if failures++; failures == 15 {
 				return nil, fmt.Errorf("no host of group %d is ready to say how large it is", groups[i].Number)
@@ -141,7 +148,7 @@ func (e *Editor) weigh(ctx context.Context, by Measure) (weights []placement.Wei
 		heavy := by.heavy(report)
 		for i := range groups {
 			if looks == 0 {
-				weights = append(weights, placement.Weight{Group: groups[i].Number, Contracts: map[common.Address]float64{}})
+				weights = append(weights, placement.Weight{Group: groups[i].Number, IsFull: groups[i].IsFull, Contracts: map[common.Address]float64{}})
 			}
 			weights[i].Total += by.total(&groups[i]) / float64(by.looks)
 		}

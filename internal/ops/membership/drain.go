@@ -24,7 +24,7 @@ func (e *Editor) Drain(ctx context.Context, address string, dryRun bool) error {
 	}
 	m.Draining = true
 	var homeless []cluster.Node
-	plan := planOf(now)
+	plan := planOf(now, e.askHosts())
 	for _, n := range nodesOn(m.Machine, now.Roster.Nodes) {
 		if heir, found := heirOf(n, &now.Roster, plan); found {
 			fmt.Fprintf(e.out, "%s goes to %s%s.\n", n.Name, heir.Machine(), describeCrowding(n, heir, now.Roster.Nodes))
@@ -80,7 +80,7 @@ func (e *Editor) replaceElsewhere(ctx context.Context, n cluster.Node) error {
 	if err != nil {
 		return err
 	}
-	heir, found := heirOf(n, &now.Roster, planOf(now))
+	heir, found := heirOf(n, &now.Roster, planOf(now, e.askHosts()))
 	if !found {
 		return fmt.Errorf("no machine that is alive can take %s", n.Name)
 	}

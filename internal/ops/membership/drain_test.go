@@ -17,7 +17,7 @@ func TestOnlyDrainsOfTheSameNodeShareAnHeirThatIsYetToBeAdded(t *testing.T) {
 		Fleet: &protocol.Fleet{Machines: []protocol.MachineState{spare}},
 	}}
 	for i, want := range []string{"sequencer-2", "sequencer-3"} {
-		if heir, _ := heirOf(now.Roster.Nodes[i], &now.Roster, planOf(now)); heir.Name != want {
+		if heir, _ := heirOf(now.Roster.Nodes[i], &now.Roster, planOf(now, nil)); heir.Name != want {
 			t.Errorf("the heir of sequencer-%d is %q, and not %s", i, heir.Name, want)
 		}
 	}

@@ -24,18 +24,32 @@ func (e *Editor) AddGroup(ctx context.Context, dryRun bool) error {
 	})
 }
 
-// SplitGroup gives half of a group's addresses to another group, or to a new group if that is nil. What the operator has placed stays.
+// SplitGroup gives about half of a group's bytes to another group, or to a new group if that is nil. What the operator has placed stays.
+// A group that is too small to be measured well gives half of its addresses.
 func (e *Editor) SplitGroup(ctx context.Context, g entry.Group, to *entry.Group, dryRun bool) error {
 	return e.regroup(ctx, command("split", []entry.Group{g}, to), dryRun, func(r *protocol.Regrouping, placed *placement.Map) error {
 		if to == nil {
 			to = new(e.File.NextGroup())
 			r.Adds = []entry.Group{*to}
 		}
-		for _, half := range placed.Halves(g) {
-			r.Moves = append(r.Moves, protocol.PlannedMove{Range: half, From: g, To: *to})
+		if err := e.checkGroup(g); err != nil {
+			return err
+		}
+		weights, err := e.weigh(ctx, Bytes, g)
+		if err != nil {
+			return err
+		}
+		if len(weights) == 1 && weights[0].Total >= Bytes.Least {
+			for _, gift := range placed.Half(weights[0]) {
+				r.Moves = append(r.Moves, protocol.PlannedMove{Range: gift.Range, From: g, To: *to, About: ", about " + Bytes.describe(gift.Weight)})
+			}
+		} else {
+			for _, half := range placed.Halves(g) {
+				r.Moves = append(r.Moves, protocol.PlannedMove{Range: half, From: g, To: *to})
+			}
 		}
 		if r.Moves == nil {
-			return cmp.Or(e.checkGroup(g), fmt.Errorf(`group %d has only single contracts, or what you have placed there: use "weft move"`, g))
+			return fmt.Errorf(`group %d has only single contracts, or what you have placed there: use "weft move"`, g)
 		}
 		return nil
 	})
@@ -54,7 +68,9 @@ func (e *Editor) RemoveGroups(ctx context.Context, groups []entry.Group, to *ent
 		if err != nil {
 			return err
 		}
-		staying := slices.DeleteFunc(slices.Clone(weights), func(w placement.Weight) bool { return slices.Contains(groups, w.Group) || to != nil && w.Group != *to })
+		staying := slices.DeleteFunc(slices.Clone(weights), func(w placement.Weight) bool {
+			return w.IsFull || slices.Contains(groups, w.Group) || to != nil && w.Group != *to
+		})
 		if len(staying) == 0 {
 			return errors.New("no group that stays could take the addresses")
 		}
@@ -154,7 +170,7 @@ func (e *Editor) planRegrouping(ctx context.Context, command string, plan func(*
 
 // planHosts returns the hosts of those groups that have none yet.
 func (e *Editor) planHosts(now *protocol.FleetReply, groups []entry.Group) (hosts []cluster.Node, err error) {
-	plan := planOf(now)
+	plan := planOf(now, e.askHosts())
 	for _, g := range groups {
 		for i := 0; i < e.File.Shape().Replicas && len(e.network.Hosts(g)) == 0; i++ {
 			n := cluster.Node{Role: cluster.Host, Group: g}

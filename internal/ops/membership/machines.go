@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/machine"
 	"weft.dev/weft/internal/platform/certs"
+	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/healer"
 )
@@ -87,19 +89,42 @@ func (e *Editor) grant(ctx context.Context, n cluster.Node, replaces string) err
 }
 
 // planOf returns the layout as it will be after the repairs that are under way, with the machines that can take nodes now.
-func planOf(now *protocol.FleetReply) *layout.Layout {
+func planOf(now *protocol.FleetReply, hosts map[string]*protocol.HealthReply) *layout.Layout {
 	r, taken := &now.Roster, slices.Clone(now.Roster.Retired)
 	for _, g := range r.Fleet.Grants() { // another command may be about to add its node
 		taken = append(taken, g.Node)
 	}
 	plan := layout.New(r.Fleet.Usable(now.Silence.Silent), r.Nodes, taken, layout.PortsOf(r.Nodes))
 	plan.Weigh(r.Fleet.Busy)
+	plan.Measure(disksOf(now, hosts), health.StoreSizes(r.Nodes, hosts))
 	for _, n := range r.Nodes {
 		if repairOf(r.Fleet, n.Name) != nil {
 			plan.Leave(n)
+		} else if slices.ContainsFunc(r.Fleet.Repairs, func(r protocol.Repair) bool { return r.New == n.Name }) {
+			plan.Expect(n)
 		}
 	}
 	return plan
+}
+
+func (e *Editor) askHosts() map[string]*protocol.HealthReply {
+	return health.AskAll(e.network.WithRole(cluster.Host), protocol.Health, &protocol.None{})
+}
+
+// disksOf goes by a host's own word if that has less room than its machine has told of: its folder may be on a disk of its own.
+func disksOf(now *protocol.FleetReply, hosts map[string]*protocol.HealthReply) map[string]protocol.Disk {
+	disks := map[string]protocol.Disk{}
+	maps.Copy(disks, now.Disks)
+	for _, n := range now.Roster.Nodes {
+		reply, m := hosts[n.Name], now.Roster.Fleet.At(n.Machine())
+		if reply == nil || m == nil || reply.DiskBytes == 0 {
+			continue
+		}
+		if known := disks[m.Name]; known.Bytes == 0 || reply.FreeBytes < known.Free {
+			disks[m.Name] = protocol.Disk{Bytes: reply.DiskBytes, Free: reply.FreeBytes}
+		}
+	}
+	return disks
 }
 
 func repairOf(fleet *protocol.Fleet, old string) *protocol.Repair {

@@ -30,20 +30,28 @@ func LacksRoom() bool {
 // IsFull reports whether a write failed for lack of room, on the disk or in a quota.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// CatalogBytes returns the size of a database's catalog, or 0 if it has none.
+func CatalogBytes(disk vfs.FS, dir string) (int64, error) {
+	found, err := pebble.Peek(dir, disk)
+	if err != nil || found.ManifestFilename == "" {
+		return 0, err
+	}
+	if info, err := disk.Stat(found.ManifestFilename); err == nil { // an opening reports one that is missing
+		return info.Size(), nil
+	}
+	return 0, nil
+}
+
 // checkRoom fails unless the disk has room for another catalog. Pebble writes one at each opening, and ends the process if it can't.
 func checkRoom(disk vfs.FS, dir string) error {
-	found, err := pebble.Peek(dir, disk)
+	catalog, err := CatalogBytes(disk, dir)
 	if err != nil {
 		return err
-	}
-	size := int64(openingBytes)
-	if info, err := disk.Stat(found.ManifestFilename); found.ManifestFilename != "" && err == nil {
-		size += info.Size()
 	}
 	path := disk.PathJoin(dir, roomFile)
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = file.Write(make([]byte, size))
+		_, err = file.Write(make([]byte, openingBytes+catalog))
 		err = errors.Join(err, file.Close(), disk.Remove(path))
 	}
 	if err != nil {

@@ -80,6 +80,7 @@ func (s *survey) report() *Report {
 	r.Versions = s.versions()
 	r.Largest = s.largest()
 	r.Problems = append(r.Problems, s.fullDisks()...)
+	s.judgeFullGroups(r)
 	s.judgePlacement(r)
 	s.judgeBackup(r)
 	slices.SortStableFunc(r.Problems, WorstFirst)

@@ -112,6 +112,8 @@ type Group struct {
 	Hosts   []Node      `json:"hosts"`
 	// LacksLog marks a group that is down while no sequencer leads, though a host answers. That says nothing of its own health.
 	LacksLog bool `json:"lacksLog,omitempty"`
+	// IsFull marks a group that takes no more state.
+	IsFull bool `json:"full,omitempty"`
 
 	// These are of the host with the fewest bytes, which is the best compacted, among those that are ready and have measured themselves.
 	Bytes      uint64                  `json:"bytes"`

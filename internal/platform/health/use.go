@@ -82,6 +82,27 @@ func (g *Group) noteSize(host *protocol.HealthReply) {
 	}
 }
 
+// StoreSizes returns what a copy of each group's store takes, by the largest of its hosts that have answered. Archive hosts do not count.
+func StoreSizes(nodes []cluster.Node, replies map[string]*protocol.HealthReply) map[entry.Group]uint64 {
+	sizes := map[entry.Group]uint64{}
+	for _, n := range nodes {
+		if reply := replies[n.Name]; reply != nil && n.Role == cluster.Host && !n.Archive {
+			sizes[n.Group] = max(sizes[n.Group], reply.StoreBytes)
+		}
+	}
+	return sizes
+}
+
+// judgeFullGroups names the groups that take no more state.
+func (s *survey) judgeFullGroups(r *Report) {
+	if leader := s.replies[r.Leader]; leader != nil {
+		for _, g := range leader.FullGroups {
+			r.group(g).IsFull = true
+			r.add(true, `The disks of group %d are full, so transactions that add to its state are refused. Add machines, and run "weft balance"`, g)
+		}
+	}
+}
+
 func (s *survey) largest() (sizes []ContractSize) {
 	measured := map[entry.Group]bool{}
 	for _, member := range s.members {

@@ -63,7 +63,8 @@ func serveHealth(env *Env, server *rpc.Server, started time.Time) {
 			WaitedMs:    server.Report().Waited.Milliseconds(),
 			MemoryBytes: memory[0].Value.Uint64() - memory[1].Value.Uint64(),
 		}
-		reply.DiskBytes, reply.FreeBytes = env.disk()
+		disk := env.Disk()
+		reply.DiskBytes, reply.FreeBytes = disk.Bytes, disk.Free
 		reply.DiskWarning = env.Cluster.DiskWarningPercent > 0 && reply.DiskPercent() >= env.Cluster.DiskWarningPercent
 		env.mu.Lock()
 		describers := env.describers

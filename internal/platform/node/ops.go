@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,6 +19,7 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -56,9 +58,9 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 		func() float64 { return float64(rpc.Rejections.Load()) })
 
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_bytes", Help: "The size of the file system that holds the node's folder."},
-		func() float64 { size, _ := env.disk(); return float64(size) })
+		func() float64 { return float64(env.Disk().Bytes) })
 	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_free_bytes", Help: "What the node can still write to that file system."},
-		func() float64 { _, free := env.disk(); return float64(free) })
+		func() float64 { return float64(env.Disk().Free) })
 
 	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
@@ -136,8 +138,11 @@ func (e *Env) OnScrape(collect func(chan<- prometheus.Metric)) {
 	e.private.registry.MustRegister(process.Scraped(collect))
 }
 
-// disk measures the file system of the node's folder. Both are 0 if it can't be measured.
-func (e *Env) disk() (size, free uint64) {
-	usage, _ := e.FS.GetDiskUsage(e.Dir)
-	return usage.UsedBytes + usage.AvailBytes, usage.AvailBytes // as df has it: what is reserved for root does not count
+// Disk measures the file system of the node's folder.
+func (e *Env) Disk() protocol.Disk { return DiskOf(e.FS, e.Dir) }
+
+// DiskOf measures the file system of a folder as df does: what is reserved for root does not count.
+func DiskOf(fs vfs.FS, dir string) protocol.Disk {
+	usage, _ := fs.GetDiskUsage(dir) // the zero value says that it is unknown
+	return protocol.Disk{Bytes: usage.UsedBytes + usage.AvailBytes, Free: usage.AvailBytes}
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -50,6 +51,7 @@ type Condition uint8
 const (
 	Absent Condition = iota // it gave none
 	Starting
+	Full // a host that is not ready and lacks room, but has a store that can be copied
 	Ready
 )
 
@@ -103,6 +105,8 @@ type Round struct {
 	wishes   []wish                           // all, the most urgent first
 	asked    []wish                           // those whose sets are in Ask
 	answers  map[string]Condition
+	disks    map[string]protocol.Disk
+	stores   map[entry.Group]uint64
 	earlier  map[event]time.Duration // the last round's awaited
 }
 
@@ -193,6 +197,11 @@ func (r *Round) chooseQuestions() {
 	}
 }
 
+// Measure takes what layout.Layout.Measure does, before Decide. The groups in Ask are enough.
+func (r *Round) Measure(disks map[string]protocol.Disk, stores map[entry.Group]uint64) {
+	r.disks, r.stores = disks, stores
+}
+
 // Decide ends the round.
 func (r *Round) Decide(answers map[string]Condition) *Decision {
 	r.answers, r.earlier, r.awaited = answers, r.awaited, map[event]time.Duration{}
@@ -223,6 +232,11 @@ func (r *Round) isCovered(n cluster.Node) bool {
 	return slices.ContainsFunc(r.sets[layout.SetOf(n)], func(other cluster.Node) bool { return other.Name != n.Name && r.answers[other.Name] == Ready })
 }
 
+// hasSource reports whether a new host could copy from some node of the set.
+func (r *Round) hasSource(n cluster.Node) bool {
+	return slices.ContainsFunc(r.sets[layout.SetOf(n)], func(other cluster.Node) bool { return r.answers[other.Name] == Ready || r.answers[other.Name] == Full })
+}
+
 // remove is the only way by which a node leaves. It reports whether the node does.
 // The leader's check of each removal may take a second, so a decision with too many would time out in every round.
 func (r *Round) remove(n cluster.Node, why string) bool {
@@ -230,6 +244,7 @@ func (r *Round) remove(n cluster.Node, why string) bool {
 		return false
 	}
 	r.decision.Remove = append(r.decision.Remove, n.Name)
+	r.noteLeftover(n)
 	r.did("remove %s, because %s", n.Name, why)
 	return true
 }
@@ -302,7 +317,7 @@ func (r *Round) beginRepairs() {
 	for _, repair := range fleet.Repairs {
 		heir := r.nodes[repair.New]
 		switch target := r.machineOf(heir); {
-		case !r.isCovered(heir) || r.answers[heir.Name] == Ready || r.isSilent(target): // it copies nothing
+		case !r.hasSource(heir) || r.answers[heir.Name] == Ready || r.isSilent(target): // it copies nothing
 		case r.hasWaited(event{heir.Name, "copy"}, copyPatience):
 			r.shunned[target.Name] = r.now + shunTime
 		default:
@@ -313,8 +328,11 @@ func (r *Round) beginRepairs() {
 	avoided := slices.AppendSeq(slices.Clone(r.silence.Silent), maps.Keys(r.shunned))
 	plan := layout.New(fleet.Usable(avoided), r.roster.Nodes, r.roster.Retired, layout.PortsOf(r.roster.Nodes))
 	plan.Weigh(fleet.Busy)
+	plan.Measure(r.disks, r.stores)
 	for _, repair := range fleet.Repairs {
-		plan.Leave(r.nodes[repair.Old])
+		if plan.Leave(r.nodes[repair.Old]); r.answers[repair.New] != Ready {
+			plan.Expect(r.nodes[repair.New])
+		}
 	}
 	for _, w := range r.asked {
 		m, obstacle := r.findMachine(plan, w)
@@ -340,7 +358,7 @@ func (r *Round) findMachine(plan *layout.Layout, w wish) (_ cluster.Machine, obs
 	switch {
 	case !w.ordered && r.answers[w.Name] != Absent:
 		return cluster.Machine{}, `its machine sends no heartbeat, but the node answers: run "weft up" there`
-	case w.Role == cluster.Host && !r.isCovered(w.Node) && r.answers[w.Name] != Ready:
+	case w.Role == cluster.Host && !r.hasSource(w.Node):
 		return cluster.Machine{}, "no host of its group is ready to copy from"
 	case w.to == "":
 		if m, found := plan.Choose(w.Node); found {

@@ -45,6 +45,7 @@ type Editor struct {
 	log      Log
 	turn     chan struct{} // held by whoever changes the roster
 	machines machines
+	full     fullGroups
 	spared   prometheus.Counter
 }
 
@@ -54,6 +55,7 @@ func NewEditor(loop *raftloop.Loop, log Log) *Editor {
 	protocol.ChangeNodes.Handle(e.Env.Server, InTurn(e, e.changeNodes))
 	e.serveQuarantines()
 	e.serveFleet()
+	e.serveFullGroups()
 	return e
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"sync"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
@@ -17,19 +18,24 @@ import (
 type machines struct {
 	mu       sync.Mutex
 	watch    healer.Watch
-	silence  protocol.Silence  // the watch's last word
-	restarts map[string]uint64 // see protocol.FleetReply
-	healing  []string          // the healer's notes, while this node leads
+	silence  protocol.Silence         // the watch's last word
+	restarts map[string]uint64        // see protocol.FleetReply
+	healing  []string                 // the healer's notes, while this node leads
+	disks    map[string]protocol.Disk // see protocol.FleetReply
+
+	deleted  map[string][]string // each machine's last Attendance.Deleted
+	due      map[string][]string // the last sweep's verdict
+	dueUntil time.Time
 }
 
 func (m *machines) read() protocol.FleetReply {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return protocol.FleetReply{Silence: m.silence, Restarts: maps.Clone(m.restarts), Healing: m.healing}
+	return protocol.FleetReply{Silence: m.silence, Restarts: maps.Clone(m.restarts), Disks: maps.Clone(m.disks), Healing: m.healing}
 }
 
 func (e *Editor) serveFleet() {
-	e.machines.restarts = map[string]uint64{}
+	e.machines.restarts, e.machines.disks, e.machines.deleted = map[string]uint64{}, map[string]protocol.Disk{}, map[string][]string{}
 	protocol.Attend.Handle(e.Env.Server, e.attend)
 	protocol.Silences.Handle(e.Env.Server, func(context.Context, *protocol.None) (*protocol.Silence, error) {
 		return new(e.machines.read().Silence), nil
@@ -76,7 +82,10 @@ func (e *Editor) attend(ctx context.Context, attendance *protocol.Attendance) (*
 	e.machines.mu.Lock()
 	defer e.machines.mu.Unlock()
 	e.machines.watch.Heard(name)
-	e.machines.restarts[name] = attendance.Restart
+	e.machines.restarts[name], e.machines.disks[name], e.machines.deleted[name] = attendance.Restart, attendance.Disk, attendance.Deleted
+	if current && !fleet.Paused && time.Now().Before(e.machines.dueUntil) {
+		assignment.Delete = e.machines.due[name]
+	}
 	return assignment, nil
 }
 

@@ -59,7 +59,9 @@ func (e *Editor) healOnce(h *healer.Healer) (notes []string, _ error) {
 		return nil, err
 	}
 	round := h.Begin(raftloop.Uptime(), &seen.roster, e.agreeOnSilence())
-	decision := round.Decide(e.conditionsOf(round.Ask))
+	replies := e.askHealth(round.Ask)
+	round.Measure(e.machines.read().Disks, health.StoreSizes(seen.roster.Nodes, replies))
+	decision := round.Decide(conditionsOf(replies))
 	if len(decision.Deeds) > 0 {
 		_, err = InTurn(e, func(ctx context.Context, d *healer.Decision) (*protocol.None, error) {
 			return nil, e.enact(ctx, seen, d)
@@ -77,17 +79,26 @@ func (e *Editor) agreeOnSilence() protocol.Silence {
 	return healer.Agree(e.machines.read().Silence, others, len(sequencers))
 }
 
-func (e *Editor) conditionsOf(names []string) map[string]healer.Condition {
+func (e *Editor) askHealth(names []string) map[string]*protocol.HealthReply {
 	var members []*peers.Member
 	for _, name := range names {
 		if m := e.Env.Network.Member(name); m != nil {
 			members = append(members, m)
 		}
 	}
+	return health.AskAll(members, protocol.Health, &protocol.None{})
+}
+
+func conditionsOf(replies map[string]*protocol.HealthReply) map[string]healer.Condition {
 	conditions := map[string]healer.Condition{}
-	for name, reply := range health.AskAll(members, protocol.Health, &protocol.None{}) {
-		if conditions[name] = healer.Starting; reply.NotReady == "" {
+	for name, reply := range replies {
+		switch {
+		case reply.NotReady == "":
 			conditions[name] = healer.Ready
+		case reply.LacksRoom && reply.Position > 0:
+			conditions[name] = healer.Full
+		default:
+			conditions[name] = healer.Starting
 		}
 	}
 	return conditions
