@@ -18,6 +18,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Six sequencers](six-sequencers.md): a survey that needs no leader, and followers that pass records on. Left out of the product.
 - [Changing nodes, and telling logs apart](nodes.md)
 - [Machines that run what the log assigns, and a healer](machines-and-healing.md); also certificates without the root key.
+- [Full disks](full-disks.md): a reserve, refusals before ordering, copies from a store that can't write, and a planner that counts bytes.
 - [A chain moves in](import.md): importing a dump of any size, and the first block's number.
 - [Bringing recovery, machines and imports together](merging-operations.md): eleven faults that no test of either line met.
 - [Versions, forks and upgrades](versions.md); also removed nodes, and senders that are contracts.

@@ -218,6 +218,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is over 95% full, or will be full within half an hour. Lower a team's quota, or move a contract."
 
+      - alert: WeftGroupFull
+        expr: max(weft_sequencer_full_groups) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'Groups whose disks are full, and that take no more state: {{ $value }}. Add machines, and run "weft balance".'
+
       - alert: WeftTeamNearQuota
         expr: max by (team) (weft_team_state_bytes) > 0.9 * max by (team) (weft_team_state_quota_bytes)
         for: 10m

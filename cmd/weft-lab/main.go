@@ -45,7 +45,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return roles.Serve(cmd.Context(), config)
+		return roles.ServeProcess(cmd.Context(), config)
 	}
 	return cmd
 }

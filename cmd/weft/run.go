@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/teamadmin"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 )
 
@@ -28,39 +26,13 @@ func runCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return serveUntilStopped(cmd.Context(), func() error { return roles.Serve(cmd.Context(), config) }, database.LacksRoom)
+			return roles.ServeProcess(cmd.Context(), config)
 		},
 	}
 	clusterFlag(cmd, &clusterFile)
 	requiredFlag(cmd, &name, "name", "the node's name in the cluster file")
 	requiredFlag(cmd, &dir, "dir", "the node's own folder")
 	return cmd
-}
-
-// roomPatience is how long a node that is asked to stop waits for room on its disk.
-const roomPatience = 3 * time.Second
-
-// serveUntilStopped does not wait for a node that can't stop because its disk is full: Pebble's writes then wait for ever,
-// and can't be cancelled. To end the process is safe, as every role bears a crash.
-func serveUntilStopped(ctx context.Context, serve func() error, lacksRoom func() bool) error {
-	done := make(chan error, 1)
-	go func() { done <- serve() }()
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-	}
-	for {
-		select {
-		case err := <-done:
-			return err
-		case <-time.After(roomPatience):
-			if lacksRoom() {
-				slog.Warn("the disk is full, so the node stops without saving what it has in memory")
-				return nil
-			}
-		}
-	}
 }
 
 func certsCommand() *cobra.Command {

@@ -32,7 +32,6 @@ func fullDisks(s *stage) {
 			s.board.Set([]string{name}, func(c *fault.Condition) { c.DiskBytes, c.TakenBytes = size, taken })
 		}
 	}
-	s.excuse(hosts, true) // a host that is stopped on a full disk exits with an error
 	f := s.down(g)
 	f.What, f.FillsDisks = fmt.Sprintf("the disks of group %d fill, and a balance takes it to other machines", g), true
 	s.edit(f, func(ctx context.Context, e *membership.Editor) error {

@@ -73,7 +73,7 @@ func ServeIfNode(adjust func(*node.Config)) {
 	}
 	if err == nil {
 		adjust(&config)
-		err = roles.Serve(ctx, config)
+		err = roles.ServeProcess(ctx, config)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "weft:", err)

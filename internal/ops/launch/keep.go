@@ -3,12 +3,16 @@ package launch
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/ownership"
 )
 
 // A node that keeps ending is started at most this often.
@@ -60,6 +64,14 @@ func (l *Launcher) Delete(name string) (isGone bool, _ error) {
 	if isRunning {
 		return false, nil
 	}
-	err := os.RemoveAll(dir)
+	// The operator may have given the folder to another node.
+	lock, err := ownership.Folder{FS: vfs.Default, Dir: dir}.Lock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, fmt.Errorf("the folder of %s stays: %w", name, err)
+	}
+	defer lock.Close()
+	err = os.RemoveAll(dir)
 	return err == nil, err
 }
