@@ -49,7 +49,7 @@ The list is in [the package's comment](../internal/sequencer/healer/healer.go). 
 
 I found two more only by rereading, after the model had passed. A gateway stayed stopped if its replacement died at that moment, which a network with two gateways hides. And four copies that never end, as on full disks, would have blocked all healing: after half an hour they no longer count against the pace.
 
-Each removal also passes the leader's older check for `weft node remove`, which asks the other replicas again. No folder is ever deleted by itself.
+Each removal also passes the leader's older check for `weft node remove`, which asks the other replicas again. [A replaced node's folder](full-disks.md#deleting-folders) is deleted later.
 
 ## Tests
 
@@ -82,10 +82,26 @@ Its hosts count as one more for each 250. By CPU that would be about 600, but a 
 
 Tests of the planner and the healer cover this. The scenario `upkeep` balances by load, but below that rate, so no real network has yet been balanced for a busy group.
 
+## A node that fails on a living machine
+A broken disk left its machine's heartbeat alone, so nothing was healed. The leader could ask all 1,200 hosts now and then, but would need a connection to each. Instead each machine asks its own nodes' `/readyz` every 5 s, and names the unready ones in its heartbeat. While all are ready the healer stays idle.
+
+After the healing delay, and 30 s at least, such a node is replaced like a dead machine's. No list of disk errors is needed: a crash loop, a hang and a store that can't be saved all look the same. A wrong guess costs only a copy, since the old node stays until the new one is ready, and wins if it is ready first. These are left alone:
+
+- a node whose whole set is unready, since the cause is then elsewhere, unless it is a host with a full disk;
+- all, if they are on over three machines and over a third of them;
+- one that is copying, asks a question, has forked or is in quarantine, and one that the operator has killed or paused.
+
+The count is only in the leader's memory, so a new leader begins it again. The scenario `broken-disk` covers this on real processes.
+
+**History nodes are still not healed.** A new one needs `checkpoints.secret`, which signs the proofs that bridges trust. To heal it, that secret would have to lie on every machine that may take the role, or with the sequencers. With a store of its own, the old node may also go only after another has read its whole copy, which takes hours. Pruning and proofs bear one dead node of three.
+
+**A restart without a dead node.** `--skip` is the operator's word, since a restart that passed over dead nodes by itself could take a quorum away. The plan counts the skipped nodes as absent when it warns that clients will notice.
+
+**Prometheus's targets** come from a command of the operator's, and not from the sequencers, because only that folder can derive the nodes' tokens.
+
 ## What it costs, and what it does not do
 
 - `weft up` is now one systemd unit, so nodes log to files, and die if it is killed.
-- A node that fails on a machine that lives, as with one broken disk, is restarted but not replaced. The operator drains that machine.
 - With one machine in each zone, a dead machine is a whole zone, and waits for the operator.
 - The pace counts copies, not bytes: four at once, and two on a machine.
 - The audit line is in the log of whichever sequencer led. All operators share one certificate, so "who" is its serial number and an address.

@@ -204,19 +204,25 @@ groups:
         annotations:
           summary: "{{ $labels.node }} turns calls away at its limit on {{ $labels.limit }}."
 
+      # One series for each disk, however many nodes are on it.
+      - record: weft:disk_bytes
+        expr: max by (machine, disk) (label_replace(weft_node_disk_bytes, "machine", "$1", "instance", "(.*):[0-9]+"))
+      - record: weft:disk_free_bytes
+        expr: min by (machine, disk) (label_replace(weft_node_disk_free_bytes, "machine", "$1", "instance", "(.*):[0-9]+"))
+
       - alert: WeftDiskFilling
-        expr: weft_node_disk_free_bytes < 0.2 * weft_node_disk_bytes or weft_node_disk_free_bytes < 0.5 * weft_node_disk_bytes and predict_linear(weft_node_disk_free_bytes[30m], 6 * 3600) < 0
+        expr: weft:disk_free_bytes < 0.2 * weft:disk_bytes or weft:disk_free_bytes < 0.5 * weft:disk_bytes and predict_linear(weft:disk_free_bytes[30m], 6 * 3600) < 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.node }} is over 80% full, or will be full within six hours. \"weft status\" shows the largest contracts and teams."
+          summary: "The disk {{ $labels.disk }} of {{ $labels.machine }} is over 80% full, or will be full within six hours. \"weft status\" shows the largest contracts and teams."
 
       - alert: WeftDiskNearlyFull
-        expr: weft_node_disk_free_bytes < 0.05 * weft_node_disk_bytes or predict_linear(weft_node_disk_free_bytes[5m], 1800) < 0
+        expr: weft:disk_free_bytes < 0.05 * weft:disk_bytes or predict_linear(weft:disk_free_bytes[5m], 1800) < 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The disk of {{ $labels.node }} is over 95% full, or will be full within half an hour. Lower a team's quota, or move a contract."
+          summary: "The disk {{ $labels.disk }} of {{ $labels.machine }} is over 95% full, or will be full within half an hour. Lower a team's quota, or run \"weft balance\"."
 
       - alert: WeftGroupFull
         expr: max(weft_sequencer_full_groups) > 0

@@ -20,19 +20,21 @@ tests:
             exp_annotations: {summary: Group 0 has no ready host. Transactions that touch it wait.}
       - {eval_time: 1m, alertname: WeftNoLeader, exp_alerts: []}
 
-  - name: a disk that is filling fast pages while it is still half empty; a steady one does not
+  - name: a disk that is filling fast pages while it is still half empty, once for all its nodes; a steady one does not
     interval: 10s
     input_series:
-      - {series: 'weft_node_disk_bytes{node="host-0-0"}', values: 1000x60}
-      - {series: 'weft_node_disk_free_bytes{node="host-0-0"}', values: 800-5x60}
-      - {series: 'weft_node_disk_bytes{node="host-1-0"}', values: 1000x60}
-      - {series: 'weft_node_disk_free_bytes{node="host-1-0"}', values: 300x60}
+      - {series: 'weft_node_disk_bytes{node="host-0-0", instance="a1:7101", disk="/data"}', values: 1000x60}
+      - {series: 'weft_node_disk_free_bytes{node="host-0-0", instance="a1:7101", disk="/data"}', values: 800-5x60}
+      - {series: 'weft_node_disk_bytes{node="host-2-0", instance="a1:7103", disk="/data"}', values: 1000x60}
+      - {series: 'weft_node_disk_free_bytes{node="host-2-0", instance="a1:7103", disk="/data"}', values: 800-5x60}
+      - {series: 'weft_node_disk_bytes{node="host-1-0", instance="a1:7105", disk="/"}', values: 1000x60}
+      - {series: 'weft_node_disk_free_bytes{node="host-1-0", instance="a1:7105", disk="/"}', values: 300x60}
     alert_rule_test:
       - eval_time: 8m
         alertname: WeftDiskNearlyFull
         exp_alerts:
-          - exp_labels: {severity: page, node: host-0-0}
-            exp_annotations: {summary: "The disk of host-0-0 is over 95% full, or will be full within half an hour. Lower a team's quota, or move a contract."}
+          - exp_labels: {severity: page, machine: a1, disk: /data}
+            exp_annotations: {summary: "The disk /data of a1 is over 95% full, or will be full within half an hour. Lower a team's quota, or run \"weft balance\"."}
 
   - name: a log that stands still is blamed on its cause, if that is known; a follower that is cut off is no news
     interval: 10s

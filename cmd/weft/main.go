@@ -19,7 +19,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(benchCommand(), verifyCommand(), wellKnownCommand())
-	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand(), confirmCommand())
+	root.AddCommand(devCommand(), initCommand(), certsCommand(), operatorCommand(), upCommand(), runCommand(), statusCommand(), targetsCommand(), confirmCommand())
 	root.AddCommand(backupCommand(), restoreCommand(), recoverCommand(), historyCommand(), moveCommand(), nodeCommand(), upgradeCommand(), teamCommand(), timeCommand(), versionCommand())
 	root.AddCommand(machineCommand(), machineJoinCommand(), healCommand(), restartCommand(), groupCommand(), balanceCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

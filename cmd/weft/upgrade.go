@@ -29,8 +29,9 @@ func restartCommand() *cobra.Command {
 	dryRun := dryRunFlag(cmd)
 	// There is no gain to measure. It is off because no node can go back afterwards. See journal/machines-and-healing.md.
 	upgrade := cmd.Flags().Bool("upgrade", false, `then switch the log to this release's rules, as "weft upgrade" does`)
+	skip := cmd.Flags().StringSlice("skip", nil, "do not wait for this node, or for the machine with this address, which is then not restarted either")
 	return editing(cmd, func(e *membership.Editor, _ []string) error {
-		if err := e.Restart(cmd.Context(), *dryRun); err != nil || *dryRun || !*upgrade {
+		if err := e.Restart(cmd.Context(), *dryRun, *skip...); err != nil || *dryRun || !*upgrade {
 			return err
 		}
 		return e.Upgrade(cmd.Context(), compat.Rules.Newest)

@@ -22,6 +22,7 @@ import (
 	agent "weft.dev/weft/internal/ops/machine"
 	"weft.dev/weft/internal/ops/membership"
 	"weft.dev/weft/internal/sequencer/healer"
+	"weft.dev/weft/lab/fault"
 )
 
 // In these scripts each machine is a loopback address and a folder, and its agent runs whatever the log assigns to it.
@@ -186,6 +187,24 @@ func healing(s *stage) {
 	m, after := pick(s.r, []mishap{killed, paused, cutOff}), s.r.Float64()
 	s.loseMachine(s.machineOf(s.role(cluster.Relay)[0]), "are destroyed", false, func() { s.rest(after); s.strike(minor(s.leader()...), m, 2) })
 	s.loseMachine(s.machineOf(s.role(cluster.Lane)[0]), "are destroyed", false, func() {})
+}
+
+// brokenDisk leaves a host to the healer, and then restarts the network around a dead node that is never healed.
+func brokenDisk(s *stage) {
+	broken := s.some(1, s.role(cluster.Host))
+	s.edit(Fault{What: broken[0] + " can't write any more", Class: tolerated, Nodes: broken, Silent: true}, func(ctx context.Context, e *membership.Editor) error {
+		_, err := e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.SetDeadAfter, DeadAfterMs: 20_000})
+		s.excuse(broken, true)
+		s.board.Set(broken, func(c *fault.Condition) { c.DiskFull = true })
+		s.do(launch.Kill, broken...)
+		s.do(launch.Start, broken...)
+		return errors.Join(err, s.awaitRoster(ctx, e, func(r *protocol.Roster) bool { return slices.Contains(r.Retired, broken[0]) }), s.checkWhole(e.File.Nodes))
+	})
+	dead := s.role(cluster.History)[2]
+	s.edit(Fault{What: "each machine restarts in turn, without " + dead, Class: tolerated, Nodes: s.names(nil), Drains: true}, func(ctx context.Context, e *membership.Editor) error {
+		s.do(launch.Kill, dead)
+		return e.Restart(ctx, false, dead)
+	})
 }
 
 // upkeep balances the groups by their load, and then restarts each machine in turn.

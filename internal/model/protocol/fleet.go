@@ -118,7 +118,7 @@ func (g Grant) IsForHeir() bool { return g.Replaces != "" && g.Replaces != g.Nod
 type Repair struct {
 	Old, New string
 	Why      string
-	Ordered  bool // by the operator. Otherwise Old's machine was dead
+	Ordered  bool // by the operator. Otherwise Old's machine was dead, or Old kept failing
 	Stopping bool // Old is a gateway that is to finish its clients' calls and stop, since New is ready
 }
 
@@ -193,6 +193,7 @@ type Attendance struct {
 	Restart uint64   // its nodes have started since it was given this MachineState.Restart
 	Disk    Disk     // that of its nodes' folders
 	Deleted []string // of the last Assignment.Delete
+	Unready []string // its nodes that should be ready, and were not some seconds ago
 }
 
 // An Assignment is what one sequencer has applied of a machine's orders.

@@ -1008,9 +1008,9 @@ func (z *Assignment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attendance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Restart"
-	o = append(o, 0x83, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
+	o = append(o, 0x84, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x61, 0x72, 0x74)
 	o = msgp.AppendUint64(o, z.Restart)
 	// string "Disk"
 	o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
@@ -1026,6 +1026,12 @@ func (z *Attendance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deleted)))
 	for za0001 := range z.Deleted {
 		o = msgp.AppendString(o, z.Deleted[za0001])
+	}
+	// string "Unready"
+	o = append(o, 0xa7, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x64, 0x79)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unready)))
+	for za0002 := range z.Unready {
+		o = msgp.AppendString(o, z.Unready[za0002])
 	}
 	return
 }
@@ -1108,6 +1114,25 @@ func (z *Attendance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unready":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unready")
+				return
+			}
+			if cap(z.Unready) >= int(zb0004) {
+				z.Unready = (z.Unready)[:zb0004]
+			} else {
+				z.Unready = make([]string, zb0004)
+			}
+			for za0002 := range z.Unready {
+				z.Unready[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unready", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1125,6 +1150,10 @@ func (z *Attendance) Msgsize() (s int) {
 	s = 1 + 8 + msgp.Uint64Size + 5 + 1 + 6 + msgp.Uint64Size + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Deleted {
 		s += msgp.StringPrefixSize + len(z.Deleted[za0001])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Unready {
+		s += msgp.StringPrefixSize + len(z.Unready[za0002])
 	}
 	return
 }

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/gofrs/flock"
 
@@ -211,28 +209,4 @@ func writeMachine(from string, file *cluster.File, machine string, nodes []clust
 		}
 	}
 	return err
-}
-
-// writeTargets gives each node's token as a label, which Prometheus turns into ?token=… and does not store.
-func writeTargets(path, keys string, file *cluster.File) error {
-	type target struct {
-		Targets []string          `json:"targets"`
-		Labels  map[string]string `json:"labels"`
-	}
-	targets := make([]target, len(file.Nodes))
-	for i, n := range file.Nodes {
-		token, err := certs.MetricsToken(keys, file, n)
-		if err != nil {
-			return err
-		}
-		targets[i] = target{[]string{n.Ops}, map[string]string{"node": n.Name, "role": string(n.Role), "zone": n.Zone, "__param_token": token}}
-		if n.Role == cluster.Host {
-			targets[i].Labels["group"] = strconv.Itoa(int(n.Group))
-		}
-	}
-	data, err := json.MarshalIndent(targets, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, data, 0o644)
 }

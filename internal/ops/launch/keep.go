@@ -1,12 +1,14 @@
 package launch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +51,25 @@ func (l *Launcher) Keep(nodes []cluster.Node) (started, dismissed []string, err 
 		}
 	}
 	return started, dismissed, err
+}
+
+// Unready names those of some nodes that do not say that they are ready, unless they were killed or paused through a Control, or are being stopped.
+func (l *Launcher) Unready(ctx context.Context, nodes []cluster.Node) []string {
+	names := make([]string, len(nodes))
+	var probes sync.WaitGroup
+	l.mu.Lock()
+	for i, n := range nodes {
+		if c := l.children[n.Name]; c == nil || !c.paused && !c.doomed.Load() {
+			probes.Go(func() {
+				if notReady(ctx, Process{Name: n.Name, Ops: n.Ops}) != "" {
+					names[i] = n.Name
+				}
+			})
+		}
+	}
+	l.mu.Unlock()
+	probes.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // Delete deletes the folder of a node that Keep is never again given, unless that is still stopping. Its log stays.

@@ -13,14 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/deploy"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
-	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -39,6 +36,7 @@ type agent struct {
 	launcher      *launch.Launcher
 	path, address string
 	out           io.Writer
+	caretaker     *caretaker
 
 	file      *cluster.File   // with the newest list that is known
 	read      os.FileInfo     // of the file that it was read from
@@ -52,16 +50,13 @@ type agent struct {
 	restarted uint64               // the Restart of the first orders
 	source    *peers.Member        // the sequencer that has last shown a list with the version offered
 	offered   uint64
-	disk      protocol.Disk
-	toDelete  []string // the leader's last Assignment.Delete, until a step has taken it
-	deleted   []string // of the last that a step has taken
 }
 
 // Run keeps a machine's nodes running until the context ends, and tells out what it does. It calls started once it has first started them all.
 func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started func()) error {
 	clusterFile, address := launcher.Config().ClusterFile, launcher.Config().Machine
 	started = sync.OnceFunc(started)
-	a := &agent{launcher: launcher, path: clusterFile, address: address, out: out, certified: map[string]bool{}}
+	a := &agent{launcher: launcher, path: clusterFile, address: address, out: out, certified: map[string]bool{}, caretaker: &caretaker{launcher: launcher, out: out}}
 	if err := a.reread(); err != nil {
 		return err
 	}
@@ -75,12 +70,14 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 		defer a.network.Close()
 		beating, stop := context.WithCancel(ctx)
 		defer stop()
+		a.caretaker.setNodes(a.ownNodes())
+		a.caretaker.start(beating)
 		go a.beat(beating)
 	} else if len(a.ownNodes()) == 0 {
 		return fmt.Errorf("%s has no node on the machine %q", clusterFile, address)
 	}
 	for said, more := "", true; more; more = wait.For(ctx, keepEvery) {
-		err := errors.Join(a.tendDisk(), a.step(ctx))
+		err := a.step(ctx)
 		if errors.Is(err, ErrRestart) {
 			return err
 		}
@@ -99,8 +96,9 @@ func (a *agent) beat(ctx context.Context) {
 	var open sync.Map
 	for more := true; more; more = wait.For(ctx, protocol.AttendEvery) {
 		a.mu.Lock()
-		attendance := &protocol.Attendance{Restart: a.restarted, Disk: a.disk, Deleted: a.deleted}
+		attendance := &protocol.Attendance{Restart: a.restarted}
 		a.mu.Unlock()
+		a.caretaker.report(attendance)
 		for _, m := range a.network.WithRole(cluster.Sequencer) {
 			if _, isOpen := open.LoadOrStore(m, true); !isOpen {
 				protocol.Attend.Go(m.Peer, attendance, func(orders *protocol.Assignment, err error) {
@@ -123,7 +121,7 @@ func (a *agent) take(from *peers.Member, orders *protocol.Assignment) {
 		a.orders = orders
 	}
 	if orders.Current {
-		a.toDelete = orders.Delete
+		a.caretaker.mayDelete(orders.Delete)
 	}
 	if orders.Roster >= a.offered {
 		a.source, a.offered = from, orders.Roster
@@ -154,7 +152,9 @@ func (a *agent) step(ctx context.Context) error {
 		a.unsaved, err = failure != nil, errors.Join(err, failure)
 	}
 	var nodes []cluster.Node
-	for _, n := range a.ownNodes() {
+	own := a.ownNodes()
+	a.caretaker.setNodes(own)
+	for _, n := range own {
 		failure := a.certify(n, orders.Grants)
 		if err = errors.Join(err, failure); failure == nil {
 			a.certified[n.Name] = true
@@ -171,34 +171,6 @@ func (a *agent) step(ctx context.Context) error {
 		fmt.Fprintf(a.out, "Started %v.\n", started)
 	}
 	return errors.Join(err, failure)
-}
-
-// tendDisk deletes the folders that the leader has just named, and measures what is left.
-func (a *agent) tendDisk() (err error) {
-	a.mu.Lock()
-	names, deleted := a.toDelete, a.deleted
-	a.toDelete = nil
-	a.mu.Unlock()
-	if len(names) > 0 {
-		deleted = nil
-	}
-	for _, name := range names {
-		if slices.ContainsFunc(a.file.Nodes, func(n cluster.Node) bool { return n.Name == name }) {
-			continue // this machine's list is behind
-		}
-		isGone, failure := a.launcher.Delete(name)
-		if err = errors.Join(err, failure); isGone {
-			deleted = append(deleted, name)
-		}
-		if isGone && !slices.Contains(a.deleted, name) {
-			fmt.Fprintf(a.out, "Deleted the folder of %s, whose replacement is ready.\n", name)
-		}
-	}
-	disk := node.DiskOf(vfs.Default, a.launcher.Config().Dir)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.disk, a.deleted = disk, deleted
-	return err
 }
 
 // reread takes up a file that has changed. If the operator has copied an older list over it, only its settings are taken.

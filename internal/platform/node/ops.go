@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -19,7 +18,6 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -57,9 +55,10 @@ func registerMetrics(env *Env, registry *prometheus.Registry) {
 	env.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: "weft_wire_rejections_total", Help: "Messages without a reply that another node would not take."},
 		func() float64 { return float64(rpc.Rejections.Load()) })
 
-	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_bytes", Help: "The size of the file system that holds the node's folder."},
+	disk := prometheus.Labels{"disk": mountOf(env.Dir)}
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_bytes", Help: "The size of the file system that holds the node's folder.", ConstLabels: disk},
 		func() float64 { return float64(env.Disk().Bytes) })
-	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_free_bytes", Help: "What the node can still write to that file system."},
+	env.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_node_disk_free_bytes", Help: "What the node can still write to that file system.", ConstLabels: disk},
 		func() float64 { return float64(env.Disk().Free) })
 
 	calls := prometheus.NewDesc("weft_wire_calls_total", "Calls made to other nodes.", []string{"method"}, nil)
@@ -136,13 +135,4 @@ func onlyLocal(handler http.HandlerFunc) http.HandlerFunc {
 // OnScrape adds metrics whose labels are known only when they are collected, such as teams and contracts. They are privateMetrics.
 func (e *Env) OnScrape(collect func(chan<- prometheus.Metric)) {
 	e.private.registry.MustRegister(process.Scraped(collect))
-}
-
-// Disk measures the file system of the node's folder.
-func (e *Env) Disk() protocol.Disk { return DiskOf(e.FS, e.Dir) }
-
-// DiskOf measures the file system of a folder as df does: what is reserved for root does not count.
-func DiskOf(fs vfs.FS, dir string) protocol.Disk {
-	usage, _ := fs.GetDiskUsage(dir) // the zero value says that it is unknown
-	return protocol.Disk{Bytes: usage.UsedBytes + usage.AvailBytes, Free: usage.AvailBytes}
 }

@@ -1,5 +1,5 @@
 // Package healer decides which nodes are made anew on other machines: those of a machine that is dead or is being drained,
-// and those that the operator transfers. It is a step function, which the leading sequencer drives:
+// those that keep failing on a machine that lives, and those that the operator transfers. It is a step function, which the leading sequencer drives:
 //
 //  1. Each sequencer keeps a Watch, and the leader has them Agree.
 //  2. Healer.Begin takes the log's roster, and says which few nodes to ask how they are.
@@ -11,7 +11,7 @@
 //   - removes a node unless another of its set has just said that it is ready;
 //   - leaves a set with fewer nodes than before, or gives it more than one extra;
 //   - touches a sequencer, a history node or an archive host, since what those keep can't always be made anew;
-//   - replaces a node that answers, or does anything during a Hold, unless the operator has ordered that;
+//   - replaces a node that is ready, or does anything during a Hold, unless the operator has ordered that;
 //   - does anything at all while it is paused.
 package healer
 
@@ -51,7 +51,8 @@ type Condition uint8
 const (
 	Absent Condition = iota // it gave none
 	Starting
-	Full // a host that is not ready and lacks room, but has a store that can be copied
+	Occupied // it is not ready, but is copying its data, or has stopped for the operator
+	Full     // a host that is not ready and lacks room, but has a store that can be copied
 	Ready
 )
 
@@ -65,6 +66,9 @@ type Healer struct {
 	postponed map[string]postponement  // by node
 	shunned   map[string]time.Duration // until when, by machine
 	awaited   map[event]time.Duration  // since when
+
+	unreadySince map[string]time.Duration // by node: see NoteUnready
+	failing      map[string]bool          // those of them whose time is up
 }
 
 // An event is something that a node is expected to do.
@@ -113,9 +117,10 @@ type Round struct {
 // A wish is a node that should be replaced.
 type wish struct {
 	cluster.Node
-	why     string
-	ordered bool
-	to      string // an address, if the operator has chosen the machine
+	why       string
+	ordered   bool
+	to        string // an address, if the operator has chosen the machine
+	isFailing bool   // its machine lives
 }
 
 // Begin starts a round. The roster must have its fleet.
@@ -166,6 +171,7 @@ func (r *Round) findWishes() {
 			r.wishes = append(r.wishes, wish{Node: n, why: "the operator moves it", ordered: true, to: t.To})
 		}
 	}
+	r.wishForFailing()
 	slices.SortStableFunc(r.wishes, func(a, b wish) int { return cmp.Compare(copies[layout.SetOf(a.Node)], copies[layout.SetOf(b.Node)]) })
 	maps.DeleteFunc(r.postponed, func(name string, _ postponement) bool {
 		return !slices.ContainsFunc(r.wishes, func(w wish) bool { return w.Name == name })
@@ -347,7 +353,9 @@ func (r *Round) beginRepairs() {
 		plan.Leave(w.Node)
 		copying++
 		copyingOn[m.Name]++
-		r.dropTransfer(w.Name, "")
+		if r.dropTransfer(w.Name, ""); w.isFailing { // its machine has room for a node now, and would be the first to get one
+			r.shunned[r.machineOf(w.Node).Name] = r.now + shunTime
+		}
 		r.decision.Add, fleet.Repairs = append(r.decision.Add, heir), append(fleet.Repairs, protocol.Repair{Old: w.Name, New: heir.Name, Why: w.why, Ordered: w.ordered})
 		r.did("add %s at %s to replace %s, because %s", heir.Name, heir.Addr, w.Name, w.why)
 	}
@@ -356,7 +364,9 @@ func (r *Round) beginRepairs() {
 // findMachine returns where a node's replacement is to run, or else why it can't have one now.
 func (r *Round) findMachine(plan *layout.Layout, w wish) (_ cluster.Machine, obstacle string) {
 	switch {
-	case !w.ordered && r.answers[w.Name] != Absent:
+	case w.isFailing && r.whyFailingStays(w.Node) != "":
+		return cluster.Machine{}, r.whyFailingStays(w.Node)
+	case !w.ordered && !w.isFailing && r.answers[w.Name] != Absent:
 		return cluster.Machine{}, `its machine sends no heartbeat, but the node answers: run "weft up" there`
 	case w.Role == cluster.Host && !r.hasSource(w.Node):
 		return cluster.Machine{}, "no host of its group is ready to copy from"

@@ -29,12 +29,13 @@ type world struct {
 	watches []*Watch // the first is the leader's
 	healer  *Healer
 
-	off       map[string]bool // by machine's address
-	noAgent   map[string]bool // its nodes run all the same
-	unseen    map[string]bool // the leader alone can't reach it
-	broken    map[string]bool // no new node starts there
-	lacks     map[string]int  // by node: ticks of copying
-	dropsNext bool            // the next decision is not saved
+	off       map[string]bool      // by machine's address
+	noAgent   map[string]bool      // its nodes run all the same
+	unseen    map[string]bool      // the leader alone can't reach it
+	broken    map[string]bool      // no new node starts there
+	lacks     map[string]int       // by node: ticks of copying
+	ailing    map[string]Condition // by node: what it answers, whatever else is so
+	dropsNext bool                 // the next decision is not saved
 
 	deeds, notes []string
 }
@@ -97,6 +98,9 @@ func (w *world) on(address string) []cluster.Node {
 
 func (w *world) condition(n cluster.Node) Condition {
 	stopped := slices.ContainsFunc(w.roster.Fleet.Repairs, func(r protocol.Repair) bool { return r.Stopping && r.Old == n.Name })
+	if condition, isSet := w.ailing[n.Name]; isSet {
+		return condition
+	}
 	switch {
 	case w.off[n.Machine()] || stopped || w.broken[n.Machine()] && w.lacks[n.Name] > 0:
 		return Absent
@@ -134,7 +138,13 @@ func (w *world) tick() {
 		}
 		views = append(views, watch.Tick(w.roster.Fleet, w.roster.Nodes))
 	}
-	if w.notes = nil; IsIdle(w.roster.Fleet, views[0]) {
+	unready := map[string][]string{}
+	for _, n := range w.nodes(func(n cluster.Node) bool { return w.condition(n) != Ready }) {
+		name := w.roster.Fleet.At(n.Machine()).Name
+		unready[name] = append(unready[name], n.Name)
+	}
+	isAnyFailing := w.healer.NoteUnready(w.now, w.roster.Fleet, views[0], unready)
+	if w.notes = nil; IsIdle(w.roster.Fleet, views[0]) && !isAnyFailing {
 		return
 	}
 	round, answers := w.healer.Begin(w.now, &w.roster, Agree(views[0], views[1:], len(views))), map[string]Condition{}

@@ -23,6 +23,7 @@ type machines struct {
 	healing  []string                 // the healer's notes, while this node leads
 	disks    map[string]protocol.Disk // see protocol.FleetReply
 
+	unready  map[string][]string // each machine's last Attendance.Unready
 	deleted  map[string][]string // each machine's last Attendance.Deleted
 	due      map[string][]string // the last sweep's verdict
 	dueUntil time.Time
@@ -36,6 +37,7 @@ func (m *machines) read() protocol.FleetReply {
 
 func (e *Editor) serveFleet() {
 	e.machines.restarts, e.machines.disks, e.machines.deleted = map[string]uint64{}, map[string]protocol.Disk{}, map[string][]string{}
+	e.machines.unready = map[string][]string{}
 	protocol.Attend.Handle(e.Env.Server, e.attend)
 	protocol.Silences.Handle(e.Env.Server, func(context.Context, *protocol.None) (*protocol.Silence, error) {
 		return new(e.machines.read().Silence), nil
@@ -83,6 +85,7 @@ func (e *Editor) attend(ctx context.Context, attendance *protocol.Attendance) (*
 	defer e.machines.mu.Unlock()
 	e.machines.watch.Heard(name)
 	e.machines.restarts[name], e.machines.disks[name], e.machines.deleted[name] = attendance.Restart, attendance.Disk, attendance.Deleted
+	e.machines.unready[name] = attendance.Unready
 	if current && !fleet.Paused && time.Now().Before(e.machines.dueUntil) {
 		assignment.Delete = e.machines.due[name]
 	}

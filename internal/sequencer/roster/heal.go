@@ -37,7 +37,7 @@ func (e *Editor) Heal() error {
 		var notes []string
 		if fleet := e.appliedFleet(); fleet == nil || !e.Leads.Load() {
 			h = healer.New()
-		} else if !healer.IsIdle(fleet, e.machines.read().Silence) {
+		} else if silence := e.machines.read().Silence; e.noteUnready(h, fleet, silence) || !healer.IsIdle(fleet, silence) {
 			var err error
 			if notes, err = e.healOnce(h); err != nil {
 				notes = append(notes, fmt.Sprint("The healer's last step was not taken, and is tried again: ", err))
@@ -48,6 +48,12 @@ func (e *Editor) Heal() error {
 		e.machines.mu.Unlock()
 	}
 	return nil
+}
+
+func (e *Editor) noteUnready(h *healer.Healer, fleet *protocol.Fleet, silence protocol.Silence) (isAnyFailing bool) {
+	e.machines.mu.Lock()
+	defer e.machines.mu.Unlock()
+	return h.NoteUnready(raftloop.Uptime(), fleet, silence, e.machines.unready)
 }
 
 // healOnce takes the roster's turn only to commit, so that no operator waits for the answers of dead nodes.
@@ -97,6 +103,8 @@ func conditionsOf(replies map[string]*protocol.HealthReply) map[string]healer.Co
 			conditions[name] = healer.Ready
 		case reply.LacksRoom && reply.Position > 0:
 			conditions[name] = healer.Full
+		case reply.Progress > 0 || len(reply.Questions) > 0 || reply.Forked:
+			conditions[name] = healer.Occupied
 		default:
 			conditions[name] = healer.Starting
 		}

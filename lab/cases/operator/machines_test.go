@@ -140,3 +140,22 @@ func TestARestartFollowsALinkAndNamesAMachineThatMissedTheRelease(t *testing.T) 
 		}
 	}
 }
+
+func TestADeadMachineDoesNotBlockARestart(t *testing.T) {
+	n := testnet.Init(t, "--groups", "1", "--history", "1")
+	dead := n.Node("sequencer-0").Machine()
+	before := map[string]int{}
+	for _, node := range n.File.Nodes {
+		if node.Machine() != dead {
+			before[node.Name] = n.Process(node.Name).PID
+		}
+	}
+	n.KillMachine(dead)
+	n.Refuses("neither a node nor a machine", "restart", "--skip", "history-9", "--cluster", n.ClusterFile)
+	demandWords(t, n.Operate("restart", "--skip", dead), "Restart 4 of 4", "except for "+dead)
+	for name, pid := range before {
+		if n.Process(name).PID == pid {
+			t.Errorf("%s has not restarted", name)
+		}
+	}
+}
