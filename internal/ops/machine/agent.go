@@ -36,7 +36,7 @@ type agent struct {
 	launcher      *launch.Launcher
 	path, address string
 	out           io.Writer
-	caretaker     *caretaker
+	caretaker     caretaker
 
 	file      *cluster.File   // with the newest list that is known
 	read      os.FileInfo     // of the file that it was read from
@@ -56,7 +56,7 @@ type agent struct {
 func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started func()) error {
 	clusterFile, address := launcher.Config().ClusterFile, launcher.Config().Machine
 	started = sync.OnceFunc(started)
-	a := &agent{launcher: launcher, path: clusterFile, address: address, out: out, certified: map[string]bool{}, caretaker: &caretaker{launcher: launcher, out: out}}
+	a := &agent{launcher: launcher, path: clusterFile, address: address, out: out, certified: map[string]bool{}, caretaker: caretaker{launcher: launcher, out: out}}
 	if err := a.reread(); err != nil {
 		return err
 	}
