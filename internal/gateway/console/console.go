@@ -43,6 +43,7 @@ func New(n *peers.Network, work *share.Work) http.Handler {
 	mux.HandleFunc("GET /console/events", func(w http.ResponseWriter, _ *http.Request) { reply(w, events()) })
 	mux.HandleFunc("GET /console/position/{position}", c.position)
 	mux.HandleFunc("GET /console/timeline/{hash}", c.timeline)
+	serveLinks(mux)
 	return mux
 }
 

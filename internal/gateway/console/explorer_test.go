@@ -140,6 +140,14 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	}
 	b.search(last.TxHash.Hex()[:8])
 	b.sees("#lookup", "whole hash")
+
+	for link, shown := range map[string]string{ // as wallets make them
+		"/tx/" + last.TxHash.Hex(): last.TxHash.Hex(), "/address/" + payee.Hex(): "1,234.5",
+		"/block/" + last.BlockNumber.String(): last.BlockHash.Hex(), "/block/" + deployed.BlockHash.Hex(): deployed.BlockHash.Hex(),
+	} {
+		b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url+link))
+		b.sees("#lookup", shown)
+	}
 }
 
 func TestWhatFailsToLoadIsNotShownAsAFact(t *testing.T) {
