@@ -552,7 +552,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [568](bug-568-a-backup-without-its-snapshots.md) | A backup that had lost its snapshots was listed as whole, and a whole one expired for it | fixed |
 | [570](bug-570-a-chain-that-relays-have-pruned.md) | A gateway or lane that is behind by the retention ends a chain link by link | open |
 | [571](bug-571-an-expired-call-was-not-listed.md) | An expired call was missing from the list of its recipient | fixed |
-| [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed behind sequencers' relays |
+| [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
 

@@ -155,7 +155,6 @@ func (m *recent) settlesAny(positions []entry.Position) bool {
 func (m *recent) describeEnd(reply *protocol.FollowReply, request *protocol.FollowRequest) {
 	reply.Sealed = m.sealed.live().position
 	reply.Reached, reply.Leader = m.head.Proof(), m.leader
-	reply.Reached.Log, reply.Reached.Roster = m.stamped.Log, m.stamped.Roster
 	reply.Last, reply.Placements = m.head.Position, m.placements[min(max(request.Placements, 0), len(m.placements)):]
 }
 

@@ -55,10 +55,8 @@ type recent struct {
 	// These are called with the lock held: one before a head is shown to anybody, the other with a batch that does not continue the log.
 	followRules func(compat.Version)
 	reject      func(error)
-	// reached is called like followRules. A sequencer's names the log and its roster.
-	reached func(protocol.Proof) protocol.Proof
-	// stamped has those as they were when the head came. A host that asks later may have learned of a roster that this log never had.
-	stamped protocol.Proof
+	// reached is called like followRules.
+	reached func(protocol.Proof)
 
 	hurry chan struct{} // asks for a write
 	gap   chan struct{} // asks for the batches before ahead
@@ -129,7 +127,7 @@ func newRecent() *recent {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	return &recent{
 		hurry: signal(), gap: signal(), grew: signal(), reports: reports{},
-		followRules: func(compat.Version) {}, reached: func(p protocol.Proof) protocol.Proof { return p }, reject: func(err error) { panic(err) },
+		followRules: func(compat.Version) {}, reached: func(protocol.Proof) {}, reject: func(err error) { panic(err) },
 	}
 }
 
@@ -139,7 +137,7 @@ func (m *recent) restart(head protocol.Head, placements []entry.Placement) {
 	defer m.mu.Unlock()
 	m.followRules(head.Rules)
 	earlier := m.batches.list
-	m.stamped = m.reached(head.Proof())
+	m.reached(head.Proof())
 	m.lost = max(m.lost, m.head.Seq)
 	m.head, m.before, m.written, m.backlog, m.grewAt = head, head.Position, head.Seq, 0, time.Now()
 	m.start, m.batches, m.groups, m.placements = head.Position, queue{}, nil, slices.Clip(placements)
@@ -212,7 +210,7 @@ func (m *recent) grow(b *logstore.Batch) {
 		return
 	}
 	m.followRules(b.Header.Rules)
-	m.stamped = m.reached(protocol.ProofOf(&b.Header))
+	m.reached(protocol.ProofOf(&b.Header))
 	m.head = logstore.Advance(m.head, b.PackedBatch)
 	if m.backlog += m.batches.push(b); m.backlog > hurryBytes {
 		offer(m.hurry, struct{}{})

@@ -172,9 +172,8 @@ func start(ctx context.Context, env *node.Env, standalone bool) (*Relay, error) 
 	r.turns = newTurns()
 	r.flushDue, r.copying = make(chan struct{}, 1), make(chan struct{}, 1)
 	r.recent.followRules, r.recent.reject = env.FollowRules, env.Stop
-	if r.recent.reached = env.Network.Stamp; standalone {
-		// Its roster may lag behind its batches, and a proof with too old a roster could hide a loss. So hosts stamp these themselves.
-		r.recent.reached = func(p protocol.Proof) protocol.Proof { env.Network.Reach(p); return p }
+	if standalone {
+		r.recent.reached = func(p protocol.Proof) { env.Network.Reach(p) }
 	}
 	own, _ := env.Roster()
 	if r.doubtsList.Store(standalone && own.Version == 0 && len(env.Network.History()) == 0); !r.doubtsList.Load() {

@@ -264,7 +264,7 @@ type leadership struct {
 	waitsFor  string         // why the last canvass was not enough, for the operator
 	rounds    []*round       // uncommitted, oldest first
 	rules     compat.Version // for its proposals
-	tenure    uint64         // likewise
+	tenure    uint64         // likewise. It names the last roster that comes before them in the Raft log
 	seed      entry.MixSeed  // likewise
 	seededAt  uint64         // the revision of the roster when the seed was drawn
 	gathering gathering
@@ -284,9 +284,17 @@ type confirmation struct {
 }
 
 func (s *sequencer) stepUp() {
-	s.lead = &leadership{tenure: rand.Uint64() | 1, seed: entry.NewMixSeed(), seededAt: s.Env.Network.Revision()}
+	s.lead = &leadership{seed: entry.NewMixSeed(), seededAt: s.Env.Network.Revision()}
 	s.metrics.leader.Set(1)
 	s.prepare()
+}
+
+// beginTenure is for when the leader opens, and whenever it has proposed a roster. A leader that opens again may still have one
+// under way. Too high a revision can at worst stop the log, and too low a one could hide a loss. So it never falls.
+func (s *sequencer) beginTenure(revision uint64) {
+	if s.tenureRevision = max(s.tenureRevision, revision); s.lead != nil {
+		s.lead.tenure = entry.TenureID(rand.Uint64(), s.tenureRevision)
+	}
 }
 
 func (s *sequencer) stepDown() {

@@ -40,6 +40,7 @@ func (s *sequencer) demote(id uint64) error {
 func (s *sequencer) newEditor() *roster.Editor {
 	editor := roster.NewEditor(s.Loop, roster.Log{
 		Look: s.look, Applied: s.examiner.AppliedRoster, TakesCalls: s.inbox.isOpen, PrunedBlock: s.applier.relay.PrunedBlock, Demote: s.demote,
+		Proposed: s.beginTenure,
 	})
 	protocol.Upgrade.Handle(s.Env.Server, roster.InTurn(editor, s.upgrade))
 	return editor

@@ -25,7 +25,7 @@ func (s *sequencer) prepare() {
 	l.checking = true
 	raftloop.Put(s.Ctx, s.applier.tasks, task{reads: []read{func(m *order.Machine, _ error) {
 		named, seq, stamps, opening := s.applier.roster.Log != 0, m.Head().Seq, stampsOf(m), m.Opening()
-		anonymous := m.AnonymousQuota()
+		anonymous, revision := m.AnonymousQuota(), s.applier.roster.Revision()
 		rules := max(cmp.Or(m.Head().Rules, compat.Rules.Newest), compat.Written) // a new log has none
 		s.Post(func() {
 			switch l.checking = false; {
@@ -40,6 +40,7 @@ func (s *sequencer) prepare() {
 				_ = s.editor.NameLog() // it fails while the last try is under way
 			case s.leadClock(stamps):
 				l.open, l.rules = true, rules
+				s.beginTenure(revision)
 				s.inbox.openWith(opening)
 				if filed := s.Env.Cluster.AnonymousQuota(); filed != anonymous {
 					s.Env.Log.Info(`the anonymous quota is the log's, and not the cluster file's: change it with "weft team set anonymous"`, "file", filed, "log", anonymous)

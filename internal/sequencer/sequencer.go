@@ -72,14 +72,15 @@ type sequencer struct {
 	notaries   *rejoin.Notaries
 
 	// The rest belongs to the loop.
-	clock      *clock.Clock
-	gap        *clock.Gap  // in the log's time, for which the present leader awaits the operator's word before it opens
-	lead       *leadership // nil unless this node leads
-	readToken  uint64      // the last given to Raft, in any term
-	transport  transport
-	unwritten  []*consensus.Write // not yet given to the writer. Each CanWait
-	relayedSeq uint64             // the end of the relay's log at the start
-	lost       string             // why this leader must not go on
+	clock          *clock.Clock
+	gap            *clock.Gap  // in the log's time, for which the present leader awaits the operator's word before it opens
+	lead           *leadership // nil unless this node leads
+	readToken      uint64      // the last given to Raft, in any term
+	transport      transport
+	unwritten      []*consensus.Write // not yet given to the writer. Each CanWait
+	relayedSeq     uint64             // the end of the relay's log at the start
+	tenureRevision uint64             // see beginTenure
+	lost           string             // why this leader must not go on
 }
 
 // Run is a sequencer. It stops if its disk fails.

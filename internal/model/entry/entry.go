@@ -218,8 +218,8 @@ type Batch struct {
 	Teams    []TeamSettings // of the teams that it has changed, as MergeTeams lists them
 
 	Rules compat.Version // under which it was made; they never go back
-	// Tenure is a random number that a leader draws when it takes over, and gives to all its batches. So two batches with the same
-	// Seq and Tenure stem from the same records, whatever became of any disk or clock.
+	// Tenure is a random number that a leader draws when it takes over or changes the roster, and gives to its batches. So two
+	// batches with the same Seq and Tenure stem from the same records, whatever became of any disk or clock.
 	Tenure uint64
 	// Checked is the Seq of the last batch whose hash the record has pinned: a sequencer that has derived another does not apply the record.
 	// So only later batches can be of a side that the log will leave.

@@ -7,10 +7,27 @@ import (
 
 //msgp:tuple Tenure
 
-// A Tenure is one leader's run of batches. It lasts until the next begins.
+// A Tenure is one leader's run of batches under one roster. It lasts until the next begins.
 type Tenure struct {
 	Seq uint64 // of its first batch
 	ID  uint64 // the Tenure in each of them
+}
+
+// A Tenure's ID is, from its lowest bit: 0, the roster's revision in revisionBits, 1, and random bits.
+// An odd ID names no roster. Those of the first three releases are all odd.
+const revisionBits = 21
+
+// TenureID makes an ID from a random number and the revision of a roster.
+func TenureID(random, revision uint64) uint64 {
+	if revision >= 1<<revisionBits {
+		return random | 1
+	}
+	return (random|1)<<(revisionBits+1) | revision<<1
+}
+
+// RevisionIn returns the revision that TenureID was given, if the ID has it.
+func RevisionIn(id uint64) (revision uint64, isKnown bool) {
+	return id >> 1 & (1<<revisionBits - 1), id&1 == 0 && id>>(revisionBits+1)&1 == 1
 }
 
 // Tenures lists those of a log up to some batch, in order, across recoveries too. It says which records each earlier batch

@@ -27,6 +27,15 @@ type Proof struct {
 	Roster    uint64 // the revision that the node knew at the time
 }
 
+// MadeUnder returns the revision of the roster under which the batch was made, if its Tenure says so.
+// Roster is only a stand-in for that: a node may have learned of another branch's roster before it saw the batch.
+func (p *Proof) MadeUnder() uint64 {
+	if revision, isKnown := entry.RevisionIn(p.Tenure); isKnown {
+		return revision
+	}
+	return p.Roster
+}
+
 // Proof names the head's last batch, but not its log.
 func (h *Head) Proof() Proof {
 	return Proof{Seq: h.Seq, Hash: h.Hash, Tenure: h.Tenure, Position: h.Position, Block: h.Block, Time: h.Time}

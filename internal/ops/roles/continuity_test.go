@@ -451,7 +451,11 @@ func TestALogIsFoundedOnlyOnce(t *testing.T) {
 
 // grown returns a network that has grown from one sequencer to three, with the first machine's file and disks from before that.
 func grown(t *testing.T) (l *lineage, first *cluster.File, old map[string]vfs.FS) {
-	l = newLineage(t, cluster.Shape{Sequencers: 3})
+	return grownWith(t, 0)
+}
+
+func grownWith(t *testing.T, relays int) (l *lineage, first *cluster.File, old map[string]vfs.FS) {
+	l = newLineage(t, cluster.Shape{Sequencers: 3, Relays: relays})
 	whole, added := l.File, l.File.WithRole(cluster.Sequencer)[1:]
 	first = new(*whole)
 	first.Nodes = slices.DeleteFunc(slices.Clone(whole.Nodes), func(n cluster.Node) bool { return slices.Contains(added, n) })
@@ -504,6 +508,68 @@ func leadApart(t *testing.T, lasts uint64) {
 		t.Errorf("the log went on at position %d, not %d", got, want)
 	}
 	l.says("", l.sequencers...)
+}
+
+// The witness has the present cluster file by the time that it reads the outvoted sequencer's batches from a standalone relay's disk.
+func TestANodeWithTheTrueListDoesNotPassAForkOffAsTheTrueLog(t *testing.T) {
+	if clocktest.Run(t, TestANodeWithTheTrueListDoesNotPassAForkOffAsTheTrueLog) {
+		return
+	}
+	for _, witness := range []string{"host-0-0", "relay-0"} {
+		t.Run(witness, func(t *testing.T) {
+			l, first, old := grownWith(t, 1)
+			whole, want := l.File, l.save().Position+1
+			l.stop(l.sequencers...)
+			l.File = first
+			l.putBack(map[string]vfs.FS{"sequencer-0": old["sequencer-0"]})
+			l.answer(protocol.TopicLogEnd)
+			l.start("relay-0")
+			seen := l.show("relay-0")
+			l.stop("sequencer-0")
+
+			l.File = whole
+			if witness == "relay-0" { // it restarts, and has not yet noted the end of its log
+				l.stop(witness)
+				if err := l.FS(witness).Remove(nodetest.Dir + "/reached"); err != nil {
+					t.Fatal(err)
+				}
+			}
+			l.start(witness)
+			l.until("it has seen the fork", func() bool { return l.envs[witness].Network.Reached().Seq >= seen })
+			if witness != "relay-0" {
+				l.stop("relay-0")
+			}
+			l.start(l.sequencers[1:]...)
+			l.putBack(map[string]vfs.FS{"sequencer-0": vfs.NewCrashableMem()})
+			l.says("the log has forked", witness)
+			if got := l.save().Position; got != want {
+				t.Errorf("the log went on at position %d, not %d", got, want)
+			}
+			l.says("", l.sequencers...)
+		})
+	}
+}
+
+// A tenure that still named the earlier list of nodes would make the host a stray, and hide the loss.
+func TestALossIsSeenAfterTheLeaderHasChangedTheNodes(t *testing.T) {
+	if clocktest.Run(t, TestALossIsSeenAfterTheLeaderHasChangedTheNodes) {
+		return
+	}
+	l := newLineage(t, cluster.Shape{Sequencers: 3})
+	l.start(append(l.sequencers, "host-0-0")...)
+	l.save()
+	added := cluster.Node{Name: "lane-0", Role: cluster.Lane, Addr: "127.0.0.1:1", Ops: "127.0.0.1:2"}
+	if _, _, err := peers.AskLeader(t.Context(), l.operator, protocol.ChangeNodes, &protocol.ChangeRequest{Add: []cluster.Node{added}}); err != nil {
+		t.Fatal(err)
+	}
+	l.show("host-0-0")
+	old := map[string]vfs.FS{}
+	for _, name := range l.sequencers { // while the leader goes on
+		old[name] = l.FS(name).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	}
+	l.show("host-0-0")
+	l.putBack(old)
+	l.mustBeStopped()
 }
 
 // To wipe the outvoted sequencer leaves its memo, with a transaction of its own log. On a quiet network no later one replaces that.

@@ -19,18 +19,14 @@ type furthest struct {
 	onNewPosition func(protocol.Proof)
 }
 
-// Stamp gives a proof that names no log the present one, and the present revision of the roster.
-func (n *Network) Stamp(p protocol.Proof) protocol.Proof {
-	if p.Log == 0 {
-		p.Log, p.Roster = n.log.Load(), n.Revision()
-	}
-	return p
-}
-
-// Reach notes that the node has seen a batch, and must be called before the node acts on it.
-// It returns the proof stamped, or nothing if it is of another log.
+// Reach notes that the node has seen a batch, and must be called before the node acts on it. A proof that names no log
+// is of the present one. Reach returns it with that name, or nothing if it is of another log.
 func (n *Network) Reach(p protocol.Proof) protocol.Proof {
-	if p = n.Stamp(p); p.Seq == 0 || p.Log == 0 || p.Log != n.log.Load() {
+	log := n.log.Load()
+	if p.Log == 0 {
+		p.Log, p.Roster = log, n.Revision()
+	}
+	if p.Seq == 0 || log == 0 || p.Log != log {
 		return protocol.Proof{}
 	}
 	f := &n.furthest

@@ -237,7 +237,7 @@ func (r *namedRoster) wasLeftBy(p, own protocol.Proof, stoodAt uint64) bool {
 	if r == nil || p.Time <= stoodAt {
 		return false
 	}
-	return p.Roster < r.Revision() && (p.Time > r.since+1 || standstills(p) > standstills(own)+int64(entry.BlocksPerSecond))
+	return p.MadeUnder() < r.Revision() && (p.Time > r.since+1 || standstills(p) > standstills(own)+int64(entry.BlocksPerSecond))
 }
 
 // standstills grows by one for each block's time in which a log made no block. Of two branches, the one that began again
@@ -305,7 +305,7 @@ func (e *Examiner) ExamineAll(answers []Answer) error {
 	// an older list is either of this log, or of one that an outvoted sequencer led. No wipe takes it out of a memo.
 	revision := e.named.Load().Revision()
 	recall := func(name string, p protocol.Proof) {
-		if p.Roster >= revision {
+		if p.MadeUnder() >= revision {
 			examine("the machine of "+name, p)
 		}
 	}

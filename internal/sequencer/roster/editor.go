@@ -32,6 +32,7 @@ type Log struct {
 	Look        func(context.Context) (*View, error) // fails unless a quorum confirms that this sequencer leads
 	Applied     func() *protocol.Roster              // nil until the log has a name
 	TakesCalls  func() bool
+	Proposed    func(revision uint64) // follows the proposal of a roster at once, on the loop
 	PrunedBlock func() uint64         // that of the sequencer's relay
 	Demote      func(id uint64) error // proposes that a voter become a learner. It runs on the loop
 }
@@ -65,6 +66,9 @@ func (e *Editor) proposeRoster(kind pb.ConfChangeType, id uint64, r *protocol.Ro
 	data, err := r.MarshalMsg(stored.Begin(nil))
 	if err == nil {
 		_, err = e.Raft.ProposeChange(kind, id, data)
+	}
+	if err == nil {
+		e.log.Proposed(r.Revision())
 	}
 	return err
 }
