@@ -216,7 +216,7 @@ func (p *Pool) taskDone(t *draft.Task, q *fair.Queue[*job]) {
 		p.config.Checked(j.requests[0].Queued + p.age(j) - t.Took)
 	}
 	if t.Invalid != nil {
-		p.end(j, Invalid{t.Invalid})
+		p.refuseInvalid(j, t.Invalid)
 		return
 	}
 	if j.tx = t.Tx; t.Draft.Run != nil {

@@ -144,6 +144,20 @@ func TestAWrongSignerReachesNeitherTheLogNorARefusal(t *testing.T) {
 	}
 }
 
+func TestATransactionThatHasRunIsNotCalledInvalidOnOneMachinesWord(t *testing.T) {
+	n := start(t, setup{gateways: 2})
+	var suspects []string
+	n.objects = func(o *protocol.Objection) { suspects = append(suspects, o.Suspect) }
+	g, tx := n.gateways[0], n.newAccount().call(0, idle, nil)
+	n.gateways[1].take(tx).runs(promptly)
+	g.onTask = func(task *draft.Task) { g.onTask, task.Tx, task.Invalid = nil, nil, errors.New("invalid sender") }
+	s := g.take(tx)
+	if s.await(promptly); !errors.Is(s.err, txpool.ErrMisread) || !slices.Equal(suspects, []string{g.name}) {
+		t.Errorf("the answer is %v, and the suspects are %v", s.err, suspects)
+	}
+	n.isLeftEmpty()
+}
+
 // The log knows nothing of the wrong sender, so the transaction seems not to have run.
 func TestAMisreadDuplicateIsNotRefused(t *testing.T) {
 	n := start(t, setup{gateways: 2})

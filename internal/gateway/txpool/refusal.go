@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -72,6 +73,29 @@ func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job
 		}
 	}
 	p.probes.confirmed.add(j.sender, conclude)
+}
+
+// invalidPatience is how long a finding that bytes are invalid waits for another machine's.
+const invalidPatience = 2 * time.Second
+
+// refuseInvalid ends a job whose check has failed. That answer is final, even for bytes that have run, so another machine must agree.
+func (p *Pool) refuseInvalid(j *job, why error) {
+	p.setState(j, checking)
+	ref := j.ref()
+	conclude := func() {
+		switch {
+		case ref.job() == nil:
+		case j.signers.IsRight():
+			p.end(j, Invalid{why})
+		case j.signers.IsWrong():
+			p.end(j, ErrMisread)
+		default:
+			p.end(j, fmt.Errorf("no other machine has confirmed what this gateway finds: %v", why))
+		}
+	}
+	p.signers.Ask(&j.signers, j.client.id, &evm.Tx{Raw: j.tx.Raw}) // no hash and no sender stand for that finding
+	j.signers.Await(conclude)
+	p.clock.After(invalidPatience, conclude)
 }
 
 // refuseUnprotected refuses a transaction that has no chain ID, unless it is a duplicate.
