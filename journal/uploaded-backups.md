@@ -33,6 +33,7 @@ So a restore goes back to the newest snapshot that is older than the retention, 
 **What may delete.** Only the command does, after a new snapshot of that group, and only in a directory whose random name is in its own folder.
 My first version swept before the upload. A store that was half copied would then have had its snapshots set aside, and the other half deleted, before anything replaced them.
 A recovered log takes new directories, so a rehearsal on a copy of the folder deletes nothing of the original's. The price is one whole upload after a recovery.
+A copy that went on backing up did delete them: [bug 574](bug-574-copies-of-a-backup-swept-each-other.md).
 
 ## Measured
 

@@ -70,6 +70,7 @@ type keeper struct {
 	rounds    map[entry.Group]round
 	freshness freshness
 	proofs    proofs
+	turns     turns
 	damaged   sync.Map   // of the groups whose snapshot the scrub has set aside
 	changing  wait.Mutex // is held to follow history, and to remove or rename a snapshot
 	spareFrom uint64     // the first block whose segment gets a spare, or 0 if none does; changing guards it
@@ -340,11 +341,11 @@ func (k *keeper) snapshots(ctx context.Context) error {
 	if k.Upload == "" {
 		tasks.SetLimit(1) // the copies share this machine's line and disk
 	} else if len(groups) > 0 {
-		place, err := k.renewPolicy(ctx)
+		place, to, err := k.openSeries(ctx)
 		if err != nil {
 			return err
 		}
-		take = func(ctx context.Context, g entry.Group) error { return k.upload(ctx, g, place) }
+		take = func(ctx context.Context, g entry.Group) error { return k.upload(ctx, g, place, to) }
 	}
 	began, errs := make([]time.Time, len(groups)), make([]error, len(groups))
 	for i, g := range groups {

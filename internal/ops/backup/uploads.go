@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/layers"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // An uploaded snapshot has a folder like any other, and is published, set aside and removed like any other.
@@ -49,6 +52,10 @@ type policy struct {
 	Log   uint64
 	// Addresses says where each series was last seen, since a store may be moved.
 	Addresses map[uint64]string
+	// Folder is the backup's path when Place's series began. A copy elsewhere deletes nothing of that series, even if it runs first.
+	Folder string
+	// Turns has all of this folder's that the series may still have.
+	Turns []layers.Turn
 }
 
 // loadPolicy returns zero if there is none that can be read.
@@ -63,7 +70,8 @@ func (b *Backup) loadPolicy() (p policy) {
 // renewPolicy saves what the schedule asks for, and returns the place for uploads. A folder that has lost its policy begins a new series.
 func (k *keeper) renewPolicy(ctx context.Context) (upload.Place, error) {
 	old := k.loadPolicy()
-	p := policy{cmp.Or(k.Schedule.Keep, old.Keep), old.Place, k.id.Log, map[uint64]string{}}
+	p := old
+	p.Keep, p.Log, p.Addresses = cmp.Or(k.Schedule.Keep, old.Keep), k.id.Log, map[uint64]string{}
 	maps.Copy(p.Addresses, old.Addresses)
 	if p.Place.Address = cmp.Or(k.Upload, old.Place.Address); p.Place.Address != "" {
 		p.Keep = cmp.Or(p.Keep, DefaultKeep)
@@ -97,10 +105,86 @@ func (p *policy) settle(ctx context.Context, b *Backup, mayGoOn bool) error {
 	if mayGoOn && p.Addresses[p.Place.Series] == p.Place.Address {
 		return nil
 	}
-	p.Place.Series = rand.Uint64()
+	return p.beginSeries(ctx, b, to)
+}
+
+func (p *policy) beginSeries(ctx context.Context, b *Backup, to objects.Store) (err error) {
+	if p.Folder, err = filepath.Abs(b.Dir); err != nil {
+		return err
+	}
+	p.Place.Series, p.Turns = rand.Uint64(), nil
 	p.Addresses[p.Place.Series] = p.Place.Address
 	content := fmt.Sprintf("a backup of log %016x\n", p.Log)
 	return to.Put(ctx, p.Place.Label(), strings.NewReader(content), int64(len(content)))
+}
+
+// openSeries returns the place for a round of uploads, which no other copy of the folder has used.
+// If one has, the folder begins a new series. So will that one, and neither deletes anything more of the old.
+func (k *keeper) openSeries(ctx context.Context) (upload.Place, objects.Store, error) {
+	place, err := k.renewPolicy(ctx)
+	if err != nil {
+		return place, nil, err
+	}
+	to, err := place.Open(ctx, k.Dialer())
+	if err != nil {
+		return place, nil, fmt.Errorf("%w. If it is lost for good, give another with --upload", err)
+	}
+	if err := k.takeTurn(ctx, place, to); !errors.Is(err, layers.ErrShared) {
+		return place, to, err
+	}
+	k.Log.Warn("this folder has been copied or moved, so it uploads everything again, and deletes no more of its earlier directories",
+		"store", to.String(), "earlier", fmt.Sprintf("%016x-*", place.Series))
+	p := k.loadPolicy()
+	if p.Place != place {
+		return place, nil, k.errLostPolicy()
+	} else if err := p.beginSeries(ctx, k.Backup, to); err != nil {
+		return place, nil, err
+	} else if err := k.Root().In(policyFile).WriteCheckedTwice(p); err != nil {
+		return place, nil, err
+	}
+	return p.Place, to, k.takeTurn(ctx, p.Place, to)
+}
+
+// The folder that was read may then be an empty mount point.
+func (k *keeper) errLostPolicy() error {
+	return fmt.Errorf("%s has lost its file %q", k.Dir, policyFile)
+}
+
+// turns lets groups that end their uploads at about the same time share a turn.
+type turns struct {
+	begun atomic.Uint64
+	lock  wait.Mutex
+	taken uint64      // the count of begun for the last that succeeded
+	last  layers.Turn // and that turn
+}
+
+// takeTurn returns nil once a turn that began after the call has succeeded.
+func (k *keeper) takeTurn(ctx context.Context, place upload.Place, to objects.Store) error {
+	before := k.turns.begun.Load()
+	k.turns.lock.Lock()
+	defer k.turns.lock.Unlock()
+	if k.turns.taken > before {
+		return nil
+	}
+	count, p := k.turns.begun.Add(1), k.loadPolicy()
+	turn, directory := layers.Turn(rand.Uint64()), fmt.Sprintf("%016x-turns", place.Series)
+	if p.Place != place {
+		return k.errLostPolicy()
+	} else if path, err := filepath.Abs(k.Dir); err != nil {
+		return err
+	} else if path != p.Folder {
+		return cmp.Or(turn.Leave(ctx, to, directory), layers.ErrShared)
+	}
+	earlier := p.Turns[max(slices.Index(p.Turns, k.turns.last), 0):]
+	p.Turns = append(slices.Clip(earlier), turn)
+	if err := k.Root().In(policyFile).WriteCheckedTwice(p); err != nil {
+		return err
+	}
+	if err := turn.Take(ctx, to, directory, earlier); err != nil {
+		return err
+	}
+	k.turns.taken, k.turns.last = count, turn
+	return nil
 }
 
 // IsUploaded reports whether a snapshot's state lies in the uploads' store.
@@ -216,7 +300,7 @@ func (k *keeper) scrubUpload(ctx context.Context, g entry.Group, position uint64
 }
 
 // upload is snapshot for a backup whose hosts upload. Any number of groups may be at it at once.
-func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place) (err error) {
+func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place, to objects.Store) (err error) {
 	old, _, err := k.Root().newest(g)
 	if err != nil {
 		return err
@@ -224,10 +308,6 @@ func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place) 
 	sources, _, current := k.sources(ctx, g, entry.Position(old))
 	if len(sources) == 0 {
 		return errNoSource
-	}
-	to, err := place.Open(ctx, k.Dialer())
-	if err != nil {
-		return fmt.Errorf("%w. If it is lost for good, give another with --upload", err)
 	}
 	base := upload.Snapshot{Place: place}
 	if base.Stack, _, err = k.inUse(g, fmt.Sprintf("%016x-group-%d", place.Series, g)); err != nil {
@@ -258,7 +338,9 @@ func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place) 
 	if err := k.admit(ctx, g, made, s.Origin); err != nil {
 		return err
 	}
-	if err := k.sweep(ctx, g, to, &s); err != nil {
+	if err := k.sweep(ctx, g, to, &s); errors.Is(err, layers.ErrShared) { // the other copy may have swept this upload
+		return err
+	} else if err != nil {
 		k.Log.Warn("can't delete the layers that no snapshot needs", "group", g, "error", err)
 	}
 	if !current {
@@ -372,10 +454,8 @@ func (k *keeper) sweep(ctx context.Context, g entry.Group, from objects.Store, m
 	_, needed, err := k.inUse(g, made.Stack.Directory)
 	if err != nil {
 		return err
-	} else if k.loadPolicy().Place != made.Place { // then the folder that was read may be an empty mount point
-		return fmt.Errorf("%s has lost its file %q", k.Dir, policyFile)
 	}
-	return layers.Sweep(ctx, from, made.Stack.Directory, needed)
+	return layers.Sweep(ctx, from, made.Stack.Directory, needed, func() error { return k.takeTurn(ctx, made.Place, from) })
 }
 
 // setAsideAllWith does that to the snapshots that need one of some damaged layers.

@@ -192,6 +192,57 @@ func TestDamagedUploadsAreMendedOrMadeAgain(t *testing.T) {
 	restoreGroup(t, r, b, 0)
 }
 
+// One copy keeps almost nothing, and so would delete all that the other has.
+func TestCopiesOfAFolderDeleteNoneOfEachOthersLayers(t *testing.T) {
+	if clocktest.Run(t, TestCopiesOfAFolderDeleteNoneOfEachOthersLayers) {
+		return
+	}
+	for name, c := range map[string]struct {
+		store        func(testing.TB) string
+		path         string
+		isOtherFirst bool
+	}{
+		"at the same path of another machine": {objectstest.Bucket, "/backup", true},
+		"at another path":                     {testing.TB.TempDir, "/copy", true},
+		"at another path, and first":          {testing.TB.TempDir, "/copy", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.NewWithHistory(t, 2, 0, retentionSeconds)
+			b, copied := newBackup(t, r), newBackup(t, r)
+			r.Run(10)
+			round(t, r, b, backup.Schedule{Upload: c.store(t)})
+			copied.Dir = c.path
+			if _, err := vfs.Clone(b.FS, copied.FS, b.Dir, copied.Dir); err != nil {
+				t.Fatal(err)
+			}
+			if c.isOtherFirst {
+				r.Run(10)
+				round(t, r, b, backup.Schedule{})
+			}
+			for range 4 { // enough for a new first layer
+				r.Run(100)
+				round(t, r, copied, backup.Schedule{Keep: time.Millisecond})
+			}
+			mustHaveEverySnapshot(t, b)
+			r.Run(10)
+			round(t, r, b, backup.Schedule{})
+			mustHaveEverySnapshot(t, b)
+			mustHaveEverySnapshot(t, copied)
+		})
+	}
+}
+
+func mustHaveEverySnapshot(t *testing.T, b *backup.Backup) {
+	t.Helper()
+	for _, m := range manifestsOf(t, b) {
+		for g, position := range m.Snapshots {
+			if _, whole, err := b.Examine(t.Context(), b.Root().Snapshot(entry.Group(g), position), backup.Folder{}, nil); !whole {
+				t.Errorf("%s has lost the snapshot of group %d at position %d (%v)", b.Dir, g, position, err)
+			}
+		}
+	}
+}
+
 func TestARunningBackupKeepsOnlyWhatItsTimeNeeds(t *testing.T) {
 	if clocktest.Run(t, TestARunningBackupKeepsOnlyWhatItsTimeNeeds) {
 		return

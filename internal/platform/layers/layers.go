@@ -8,6 +8,7 @@
 // database has rewritten its files meanwhile. Memory is one piece for each layer, whatever the number of records.
 //
 // The caller keeps each Stack, which has every object's checksum. It calls Sweep, never beside Add, to delete what no Stack needs.
+// It takes a Turn before Add, and in Sweep.
 package layers
 
 import (
@@ -129,9 +130,13 @@ func (s Stack) CheckListed(listed []objects.Object) error {
 	return nil
 }
 
-// Sweep deletes every object of a directory that is in none of the layers.
-func Sweep(ctx context.Context, store objects.Store, directory string, needed map[uint64]bool) error {
+// Sweep deletes every object of a directory that is in none of the layers. It calls takeTurn once it has listed them,
+// so that it deletes nothing of a keeper that has come before that Turn, and sees nothing of one that comes after.
+func Sweep(ctx context.Context, store objects.Store, directory string, needed map[uint64]bool, takeTurn func() error) error {
 	listed, err := store.List(ctx, directory, "")
+	if err == nil {
+		err = takeTurn()
+	}
 	for _, o := range listed {
 		var id uint64
 		if _, unknown := fmt.Sscanf(o.Name[len(directory):], "/%016x-", &id); err == nil && unknown == nil && !needed[id] {

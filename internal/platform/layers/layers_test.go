@@ -117,6 +117,31 @@ func (m *model) flip(o objects.Object) {
 	m.must(m.store.Put(m.Context(), o.Name, bytes.NewReader(data), o.Bytes))
 }
 
+func TestOnceTwoCopiesHaveTakenTurnsNeitherMaySweep(t *testing.T) {
+	store := objects.Folder(vfs.NewMem(), "/store")
+	if err := store.Create(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	take := func(turn layers.Turn, earlier ...layers.Turn) error {
+		return turn.Take(t.Context(), store, "turns", earlier)
+	}
+	// The keeper is killed after it has saved turn 2, and again after it has stored turn 3.
+	if err := errors.Join(take(1), layers.Turn(3).Leave(t.Context(), store, "turns"), take(4, 1, 2, 3), take(5, 4)); err != nil {
+		t.Fatal(err)
+	}
+	if err := take(6, 4); !errors.Is(err, layers.ErrShared) {
+		t.Errorf("a copy from before the last turn got %v", err)
+	}
+	const object = "group/0000000000000009-00000-00"
+	if err := store.Put(t.Context(), object, bytes.NewReader([]byte{1}), 1); err != nil {
+		t.Fatal(err)
+	}
+	err := layers.Sweep(t.Context(), store, "group", nil, func() error { return take(7, 5) })
+	if _, unread := store.Read(t.Context(), object, 0, 1); !errors.Is(err, layers.ErrShared) || unread != nil {
+		t.Errorf("the original's sweep gave %v, and a read then %v", err, unread)
+	}
+}
+
 func TestEveryKeptVersionReadsAsItWasStored(t *testing.T) {
 	m := newModel(t, 3000)
 	var stacks []layers.Stack
@@ -135,7 +160,7 @@ func TestEveryKeptVersionReadsAsItWasStored(t *testing.T) {
 				needed[l.ID] = true
 			}
 		}
-		m.must(layers.Sweep(t.Context(), m.store, "group", needed))
+		m.must(layers.Sweep(t.Context(), m.store, "group", needed, func() error { return nil }))
 		for i := max(round-3, 0); i <= round; i++ {
 			m.expect(stacks[i], versions[i])
 		}
