@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,6 +12,7 @@ import (
 	"weft.dev/weft/internal/evm/execute"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/aside"
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
@@ -34,9 +34,9 @@ const (
 
 // The archive's folder has these beside it at times.
 const (
-	damaged = ".damaged" // the last archive that was given up for damage; nothing reads it
-	copied  = ".copy"    // another's archive, which may yet be turned down
-	next    = ".next"    // a copy that replaces the archive when that is next opened
+	damaged = aside.ArchiveSuffix // the last archive that was given up for damage; nothing reads it
+	copied  = ".copy"             // another's archive, which may yet be turned down
+	next    = ".next"             // a copy that replaces the archive when that is next opened
 )
 
 func (r *Relay) path(suffix string) string {
@@ -126,23 +126,13 @@ func (r *Relay) close(save bool) (err error) {
 }
 
 // setAside keeps a closed, damaged archive for an operator to look at, until the next.
-func (r *Relay) setAside() error { return errors.Join(snapshot.Withdraw(r.env), r.move("", damaged)) }
+func (r *Relay) setAside() error {
+	return errors.Join(snapshot.Withdraw(r.env), aside.Folder(r.env.FS, r.path(""), r.path(damaged)))
+}
 
 // move puts one of the archive's folders, if it exists, in the place of another.
 func (r *Relay) move(from, to string) error {
-	disk := r.env.FS
-	if _, err := disk.Stat(r.path(from)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := disk.RemoveAll(r.path(to)); err != nil {
-		return err
-	}
-	if err := disk.Rename(r.path(from), r.path(to)); err != nil {
-		return err
-	}
-	return durable.SyncFolder(disk, r.env.Dir)
+	return durable.Replace(r.env.FS, r.path(from), r.path(to))
 }
 
 // write moves batches from memory to the archive.

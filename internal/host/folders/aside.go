@@ -1,13 +1,10 @@
 package folders
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/aside"
 )
 
 // replacedMark is an empty file in the Aside, which says that the host has seen another store take its place.
@@ -25,19 +22,16 @@ func (s *Set) MoveAside() error {
 		}
 	}
 	s.replacing = true
-	return s.Move(State, Aside)
+	return aside.Folder(disk, s.Path(State), s.Path(Aside))
 }
 
 // keepAside gives the Aside, if there is one, the first free number.
 func (s *Set) keepAside() error {
-	for n := 2; ; n++ {
-		folder := fmt.Sprintf("%s-%d", Aside, n)
-		if _, err := s.env.FS.Stat(s.Path(folder)); errors.Is(err, fs.ErrNotExist) {
-			return s.Move(Aside, folder)
-		} else if err != nil {
-			return err
-		}
+	free, err := aside.FreeName(s.env.FS, s.Path(Aside))
+	if err != nil {
+		return err
 	}
+	return aside.Folder(s.env.FS, s.Path(Aside), free)
 }
 
 // NoteReplaced takes where the past begins in a store that keeps up with the log. An archive must also have all of the past.

@@ -3,9 +3,7 @@
 package folders
 
 import (
-	"errors"
-	"io/fs"
-
+	"weft.dev/weft/internal/platform/aside"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/ownership"
@@ -20,7 +18,7 @@ const (
 	// Mend is a copy that is made while a damaged store is in use.
 	Mend = "state.mend"
 	// Aside is the last store that could not be trusted. Nothing reads it.
-	Aside = "state.aside"
+	Aside = aside.State
 )
 
 // A Set is one host's folders.
@@ -40,16 +38,4 @@ func Of(env *node.Env) *Set { return &Set{env: env} }
 func (s *Set) Path(folder string) string { return s.env.FS.PathJoin(s.env.Dir, folder) }
 
 // Move puts one folder, if it exists, in the place of another.
-func (s *Set) Move(from, to string) error {
-	disk := s.env.FS
-	if _, err := disk.Stat(s.Path(from)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := disk.RemoveAll(s.Path(to)); err != nil {
-		return err
-	}
-	if err := disk.Rename(s.Path(from), s.Path(to)); err != nil {
-		return err
-	}
-	return durable.SyncFolder(disk, s.env.Dir)
-}
+func (s *Set) Move(from, to string) error { return durable.Replace(s.env.FS, s.Path(from), s.Path(to)) }

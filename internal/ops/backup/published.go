@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/aside"
 )
 
 // A snapshot waits in the work folder until history and the ledger have passed it, and is then published in the backup's own.
@@ -15,8 +16,8 @@ import (
 
 // These go before the name of a snapshot that no restore may use.
 const (
-	LostPrefix    = "lost-" // it is further than a recovered log
-	DamagedPrefix = "damaged-"
+	LostPrefix    = aside.LostSnapshot // it is further than a recovered log
+	DamagedPrefix = aside.DamagedSnapshot
 )
 
 // WorkFolder has the snapshots that Keep has yet to finish or to publish. They are of the backup's log, so a recovery must leave none there.
@@ -133,9 +134,5 @@ func (f Folder) removeNeedless(g entry.Group, end entry.Position, kept []Manifes
 
 // SetAside renames one of a group's snapshots.
 func (f Folder) SetAside(g entry.Group, position uint64, prefix string) error {
-	aside := f.Numbered(prefix+GroupPrefix(g), position)
-	if err := aside.Remove(); err != nil {
-		return err
-	}
-	return f.Snapshot(g, position).MoveTo(aside)
+	return aside.Folder(f.FS, f.Snapshot(g, position).Path, f.Numbered(prefix+GroupPrefix(g), position).Path)
 }

@@ -15,11 +15,9 @@ import (
 
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/platform/aside"
 	"weft.dev/weft/internal/platform/objects"
 )
-
-// asideDirectory is where a store keeps damaged objects of which no good copy was found.
-const asideDirectory = "set-aside"
 
 // A Replica is one store's copy of an object.
 type Replica struct {
@@ -140,10 +138,10 @@ func (u *Union) ReadThrough(ctx context.Context, wanted func(*Replica) bool) (ch
 // SetObjectAside moves a damaged object to where no catalog sees it, with as much of it as can be read.
 func SetObjectAside(ctx context.Context, r *Replica) error {
 	name := r.Ref.Name()
-	aside := asideDirectory + "/" + strings.ReplaceAll(name, "/", "-")
-	err := r.Store.Put(ctx, aside, &objectReader{ctx: ctx, store: r.Store, ref: r.Ref}, r.Ref.Bytes)
+	kept := aside.Objects + "/" + strings.ReplaceAll(name, "/", "-")
+	err := r.Store.Put(ctx, kept, &objectReader{ctx: ctx, store: r.Store, ref: r.Ref}, r.Ref.Bytes)
 	if IsDamage(err) {
-		err = r.Store.Put(ctx, aside, bytes.NewReader(nil), 0)
+		err = r.Store.Put(ctx, kept, bytes.NewReader(nil), 0)
 	}
 	if err != nil {
 		return err

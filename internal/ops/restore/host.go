@@ -20,6 +20,7 @@ import (
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/platform/aside"
 )
 
 // restoringFolder has a restore's drafts, in the node's own folder.
@@ -98,7 +99,11 @@ func restoreHost(ctx context.Context, b *backup.Backup, self cluster.Node, targe
 		return 0, err
 	}
 	// From the first move on, a restore that is run again finds the new store, with any old state.
-	aside, copied := nextAside(target), target.In(host.CopyFolder)
+	copied := target.In(host.CopyFolder)
+	earlier, err := aside.FreeName(target.FS, target.In(aside.State).Path) // where adoptCopy puts the present store
+	if err != nil {
+		return 0, err
+	}
 	if err := own.MarkAdopted(state.Path); err != nil {
 		return 0, err
 	}
@@ -111,7 +116,7 @@ func restoreHost(ctx context.Context, b *backup.Backup, self cluster.Node, targe
 	if err := own.Bind(); err != nil || !isReplaced {
 		return position, err
 	}
-	return position, aside.Remove()
+	return position, target.FS.RemoveAll(earlier)
 }
 
 // checkNotFurther refuses to replace a store that has more of the log than the backup, or may have.
@@ -132,26 +137,17 @@ func checkNotFurther(ctx context.Context, p backup.Past, present backup.Folder, 
 	return fmt.Errorf("%s already has position %d, and the backup only %d: nothing was changed", present.FS.PathDir(present.Path), position, end)
 }
 
-// nextAside returns where in a host's folder a store can be set aside. An earlier run may have put the last copy of something in the usual place.
-func nextAside(f backup.Folder) backup.Folder {
-	aside := f.In(host.AsideFolder)
-	for n := uint64(2); aside.Stat() == nil; n++ {
-		aside = f.Numbered(host.AsideFolder+"-", n)
-	}
-	return aside
-}
-
 // adoptCopy makes a finished copy of a replica the host's store. Otherwise its next start would put that in place of the restored one.
 func adoptCopy(f backup.Folder) error {
 	present, copied := f.In(host.StateFolder), f.In(host.CopyFolder)
 	if !copied.Exists() {
 		return nil
 	}
-	err := copied.Stat()
-	if err == nil && present.Exists() {
-		err = present.MoveTo(nextAside(f))
+	free, err := aside.FreeName(f.FS, f.In(aside.State).Path) // an earlier run may have put the last copy of something in the usual place
+	if err := errors.Join(err, copied.Stat()); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := aside.Folder(f.FS, present.Path, free); err != nil {
 		return err
 	}
 	return copied.MoveTo(present)

@@ -13,14 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"weft.dev/weft/internal/platform/durable"
+	"weft.dev/weft/internal/platform/aside"
 )
 
 // Pebble takes damage in its catalog for the catalog's end. It goes back to the state before that record, and
 // deletes every later file, although this may be the last copy. So the catalog is looked at first.
-
-// keptSuffix ends the name of a folder, beside a database's, with the files that it had before it lost part of its catalog.
-const keptSuffix = ".kept"
 
 // A catalog is cut into blocks, and its records into chunks that cross none. A chunk's header has a checksum, a length and a kind.
 const (
@@ -148,7 +145,7 @@ func maskedSum(b []byte) uint32 {
 // keptFolder chooses a folder for a database's files. It passes over those with a table that the database has lost since.
 func keptFolder(disk vfs.FS, dir string, names []string) (string, error) {
 	isLost := func(name string) bool { return isTable(name) && !slices.Contains(names, name) }
-	for kept, n := dir+keptSuffix, 2; ; kept, n = fmt.Sprintf("%s-%d%s", dir, n, keptSuffix), n+1 {
+	for kept, n := dir+aside.DatabaseSuffix, 2; ; kept, n = fmt.Sprintf("%s-%d%s", dir, n, aside.DatabaseSuffix), n+1 {
 		earlier, err := disk.List(kept)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
@@ -161,16 +158,6 @@ func keptFolder(disk vfs.FS, dir string, names []string) (string, error) {
 
 // keepFiles links a database's files into a folder, in place of those that were there.
 func keepFiles(disk vfs.FS, dir, kept string, names []string) error {
-	if err := errors.Join(disk.RemoveAll(kept), disk.MkdirAll(kept, 0o755)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if name == "LOCK" {
-			continue
-		}
-		if err := LinkOrCopy(disk, disk.PathJoin(dir, name), disk.PathJoin(kept, name)); err != nil {
-			return err
-		}
-	}
-	return errors.Join(durable.SyncFolder(disk, kept), durable.SyncFolder(disk, disk.PathDir(dir)))
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "LOCK" })
+	return aside.Files(disk, dir, names, kept, func(from, to string) error { return LinkOrCopy(disk, from, to) })
 }

@@ -69,7 +69,7 @@ func TestADatabaseThatLosesItsCatalogKeepsItsFiles(t *testing.T) {
 				noError(t, db.Close())
 			}
 			for _, path := range files {
-				_, err := disk.Stat(sampleDir + keptSuffix + "/" + disk.PathBase(path))
+				_, err := disk.Stat(sampleDir + ".kept" + "/" + disk.PathBase(path))
 				noError(t, err)
 			}
 		})
@@ -92,7 +92,7 @@ func TestASecondLossOfTheCatalogSparesTheFilesOfTheFirst(t *testing.T) {
 	}
 	folders, err := disk.List(disk.PathDir(sampleDir))
 	noError(t, err)
-	if folders = slices.DeleteFunc(folders, func(name string) bool { return !strings.HasSuffix(name, keptSuffix) }); len(folders) != 2 {
+	if folders = slices.DeleteFunc(folders, func(name string) bool { return !strings.HasSuffix(name, ".kept") }); len(folders) != 2 {
 		t.Errorf("two losses have left %v", folders)
 	}
 	for _, table := range tables {

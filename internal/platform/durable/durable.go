@@ -1,4 +1,4 @@
-// Package durable makes changes that a loss of power does not undo once the function has returned. SyncFolder is for any disk.
+// Package durable makes changes that a loss of power does not undo once the function has returned. SyncFolder and Replace are for any disk.
 // The others are for the files that lie outside a node's folder: the cluster file, the certificates and what goes with them.
 package durable
 
@@ -50,6 +50,22 @@ func Remove(path string) error {
 		return err
 	}
 	return SyncFolder(vfs.Default, filepath.Dir(path))
+}
+
+// Replace puts a file or folder, if it exists, in the place of another beside it.
+func Replace(disk vfs.FS, from, to string) error {
+	if _, err := disk.Stat(from); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := disk.RemoveAll(to); err != nil {
+		return err
+	}
+	if err := disk.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncFolder(disk, disk.PathDir(to))
 }
 
 // SyncFolder makes a folder's list of names durable.

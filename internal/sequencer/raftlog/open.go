@@ -16,12 +16,11 @@ import (
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/aside"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/format"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
-
-const damagedFolder = "damaged"
 
 // Open reads the folder, making it if need be.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Log, consensus.Stored, error) {
@@ -62,7 +61,7 @@ func (l *Log) open(log *slog.Logger, check func(*pb.Snapshot) error) (stored con
 		}
 	}
 	if len(damaged) > 0 {
-		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(damagedFolder))
+		log.Warn("part of the Raft log is damaged or unfinished; the other sequencers will supply it", "files", damaged, "movedTo", l.path(aside.RaftFiles))
 		if err := l.setAside(damaged); err != nil {
 			return stored, err
 		}
@@ -157,16 +156,7 @@ func (l *Log) makeFolder() (err error) {
 
 // setAside keeps the latest damaged files for the operator.
 func (l *Log) setAside(names []string) error {
-	aside := l.path(damagedFolder)
-	if err := errors.Join(l.fs.RemoveAll(aside), l.fs.MkdirAll(aside, 0o700)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := l.fs.Rename(l.path(name), l.fs.PathJoin(aside, name)); err != nil {
-			return err
-		}
-	}
-	return l.folder.Sync()
+	return aside.Files(l.fs, l.dir, names, l.path(aside.RaftFiles), l.fs.Rename)
 }
 
 // replay follows the chain of records as far as it holds, and returns the segments beyond.
