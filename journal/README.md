@@ -60,6 +60,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Bringing back a whole network](recovery.md); also verifying from history, and revoking the operator.
 - [Recovering without a backup](recovery-without-a-backup.md), and asking where a recovery can't tell.
 - [Backups that hosts upload](uploaded-backups.md), and going back to a time.
+- [One of each](setting-data-aside.md): steps, syncs, owner marks, and setting bad data aside.
 - [Comparing settlements, and stopping their source](quarantine.md)
 - [Moving a contract](moves.md) to another group, under load.
 - [Splitting, removing and balancing groups](splitting-and-removing-groups.md)

@@ -28,3 +28,4 @@ The order is by fee cap, tip and arrival. The rule of 10% can't give it: prices 
 
 ## Tests
 `TestOnlyARivalThatCanRunHasAnotherRefused` and `TestConditionsAreEnforcedOrRefused`.
+On `weft dev`, with one gateway, the old transaction ran beside each of 8 replacements without funds and of 8 late ones. Each of 8 valid ones replaced it.

@@ -31,4 +31,5 @@ Groups that finish together share a turn. One costs three calls of the store, an
 - A copy, or a move of the folder, costs a whole upload, and the old directories stay until the operator deletes them.
 
 ## Tests
-`TestCopiesOfAFolderDeleteNoneOfEachOthersLayers`, in a folder and a bucket, and `TestOnceTwoCopiesHaveTakenTurnsNeitherMaySweep`. Two copies were not run at the same time, nor on real processes.
+`TestCopiesOfAFolderDeleteNoneOfEachOthersLayers`, in a folder and a bucket, and `TestOnceTwoCopiesHaveTakenTurnsNeitherMaySweep`.
+On real processes, a folder and its copy ran two rounds at the same time. The copy began new directories at once. The original failed its first round, and did so in its second. `weft verify --group` then passed on both.

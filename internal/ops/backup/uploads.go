@@ -339,7 +339,7 @@ func (k *keeper) upload(ctx context.Context, g entry.Group, place upload.Place, 
 		return err
 	}
 	if err := k.sweep(ctx, g, to, &s); errors.Is(err, layers.ErrShared) { // the other copy may have swept this upload
-		return err
+		return fmt.Errorf("%w. The next round uploads everything again, in directories of its own", err)
 	} else if err != nil {
 		k.Log.Warn("can't delete the layers that no snapshot needs", "group", g, "error", err)
 	}
