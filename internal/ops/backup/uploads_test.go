@@ -219,7 +219,7 @@ func TestCopiesOfAFolderDeleteNoneOfEachOthersLayers(t *testing.T) {
 				r.Run(10)
 				round(t, r, b, backup.Schedule{})
 			}
-			for range 4 { // enough for a new first layer
+			for range 8 { // enough for a new first layer
 				r.Run(100)
 				round(t, r, copied, backup.Schedule{Keep: time.Millisecond})
 			}
