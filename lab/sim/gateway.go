@@ -123,6 +123,8 @@ func (g *gateway) addMarks() {
 	marks["pool retries a void attempt"] += int(c.Voids)
 	marks["pool offers a transaction"] += int(c.Offers)
 	marks["pool skips the lane"] += int(c.Skipped)
+	marks["pool submits ahead of a nonce"] += int(c.Ahead - c.TooSoon)
+	marks["pool submits too soon"] += int(c.TooSoon)
 	marks["pool has a steady call void"] += int(c.SteadyVoids)
 	marks["pool keeps a chain at its gateway"] += int(c.Stayed)
 	marks["pool has a result from the gateway of the original"] += int(c.Joined)

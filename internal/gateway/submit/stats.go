@@ -179,6 +179,8 @@ func (s *stats) export(f promauto.Factory) {
 	counter("late", "Predictions that missed their block.", nil, func(c *counts) uint64 { return c.Late })
 	counter("offers", "Transactions sent to the lane.", nil, func(c *counts) uint64 { return c.Offers })
 	counter("own_chain_offers", "Those of the offers that stayed at this gateway, since only their senders' nonces chained them.", nil, func(c *counts) uint64 { return c.Stayed })
+	counter("ahead", "Steady calls that were submitted while their senders' earlier nonces were still on their way.", nil, func(c *counts) uint64 { return c.Ahead })
+	counter("too_soon", "Those of them that came before those nonces, and were turned down.", nil, func(c *counts) uint64 { return c.TooSoon })
 	counter("steady", "Attempts on hot keys that skipped the lane, since their calls were steady.", nil, func(c *counts) uint64 { return c.Skipped })
 	counter("steady_voids", "Steady calls' attempts that skipped the lane and were void.", nil, func(c *counts) uint64 { return c.SteadyVoids })
 	counter("returned", "Transactions that the lane has sent back.", nil, func(c *counts) uint64 { return c.Returned })

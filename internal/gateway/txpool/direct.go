@@ -56,7 +56,9 @@ func (p *Pool) submit(j *job) {
 	p.setState(j, submitted)
 	j.timeline.Predicted, j.timeline.Submitted, j.timeline.InLane = p.age(j), p.age(j), false
 	j.noteSent()
+	p.noteHeadStart(j)
 	p.finisher.Submit(a)
+	p.wakeSuccessors(j)
 }
 
 // submitExpired ends a saved job whose deadline has passed. Its entry reads nothing, so that waits for no group and no lane.
@@ -224,7 +226,12 @@ func (p *Pool) turnedDown(j *job, a *finish.Attempt, admission *protocol.Admissi
 		p.stopSender(s, admission.Next)
 		p.findOriginal(j)
 	case protocol.NonceGap:
-		p.stopSender(s, admission.Next)
+		if j.headStart.isAhead { // the updates may have told of more since
+			p.counts.TooSoon++
+			p.advanceSender(s, admission.Next)
+		} else {
+			p.stopSender(s, admission.Next)
+		}
 		if admission.Next == j.tx.Nonce { // too many of the sender's attempts are unsettled
 			p.rest(j, forSender)
 		} else {

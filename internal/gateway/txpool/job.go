@@ -88,6 +88,7 @@ type job struct {
 
 	nature        nature
 	search        search
+	headStart     headStart
 	credit        *gate // whose credit it holds, or nil
 	credits       int   // how much of that
 	creditedAt    time.Duration

@@ -331,7 +331,7 @@ func (p *Pool) advancePrepared(j *job) {
 		p.counts.RoundTrips++
 		p.setState(j, fetching)
 		j.signers.Await(p.waker(j))
-	case p.isTooEarly(j), !forLane && !j.sender.isNext(j):
+	case p.isTooEarly(j), !forLane && !j.sender.isNext(j) && !p.goesAhead(j):
 		p.awaitNonce(j)
 	case forLane && p.doubtsAuthorities(j):
 		p.askAuthorities(j)

@@ -26,7 +26,7 @@ const (
 	nonceEvery = 30 * time.Millisecond
 	// So many more than that are still no reason to use a lane that is overloaded.
 	shortChain = 8
-	// A steady call waits at its gateway for up to steadyChain earlier nonces.
+	// A steady call stays at its gateway behind up to steadyChain earlier nonces. See headStart.
 	steadyChain = 4
 	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
 	// Its half-life is reachLife times the log's Overdue, which outlasts a nonce's way through the lane and the log, and back.
@@ -226,8 +226,10 @@ func (p *Pool) isTooEarly(j *job) bool {
 	case !s.known: // it is about to be
 		return !s.fast || j.nature.heavy
 	}
-	if s.isStuck || j.nature.heavy || !j.isForLane() || j.tx.Nonce-s.next >= protocol.MaxPending {
+	if s.isStuck || j.nature.heavy || j.tx.Nonce-s.next >= protocol.MaxPending {
 		return true
+	} else if !j.isForLane() {
+		return !p.goesAhead(j)
 	}
 	missing := int(j.tx.Nonce-s.next) - len(s.jobs.Between(s.next, j.tx.Nonce))
 	return missing > int(p.reach(s)) || !p.room.AdmitsActive(2*j.client.footprint.Active) || !p.mayLead(j)
@@ -243,6 +245,9 @@ func (p *Pool) awaitNonce(j *job) {
 	j.noteDisplaceable()
 	p.watchSender(j.sender)
 	p.bidSoon(j)
+	if at := p.aheadAt(j); at != step.Never && at > p.clock.Now() {
+		p.clock.After(at-p.clock.Now(), p.waker(j))
+	}
 }
 
 func (p *Pool) wakeEarly(jobs []*job) {

@@ -23,6 +23,8 @@ type Counts struct {
 	Stayed      uint64 // those of them that were for the gateway's own lane, as links of a sender's chain
 	Skipped     uint64 // attempts on hot keys that it submitted itself, since their calls were steady
 	SteadyVoids uint64 // steady calls' attempts that were void
+	Ahead       uint64 // and those that it submitted before their nonces were known to be next
+	TooSoon     uint64 // those of them that were turned down for that
 	Returned    uint64 // by the lane
 	TimeOuts    uint64 // waits for an update that were given up
 	Reoffered   uint64 // for want of a report

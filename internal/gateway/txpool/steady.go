@@ -1,9 +1,11 @@
 package txpool
 
 import (
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/attempt/fetch"
+	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/internal/platform/window"
 )
 
@@ -38,6 +40,7 @@ func (p *Pool) judgeShape(j *job, f *findings) {
 	n.isSteady = n.shape != 0 && !n.isSample && !n.reserved && p.permits.Has(n.shape, now) && p.finisher.HasForerunners()
 	n.skipsLane = n.isSteady && !j.sender.isChained(j)
 	n.isPaced = n.skipsLane && f.hot != 0
+	j.headStart.isFit = n.isSteady && j.prepared.Run.Result.Err == nil
 }
 
 // becomesSample reports true, and has a job go to the lane after all, if a sample is due and it is the job's turn.
@@ -69,5 +72,47 @@ func (p *Pool) expireTurns() {
 			p.noteTrip(j)
 		}
 		p.returnCredit(t.j)
+	}
+}
+
+// staggerBy is for each nonce that a call is ahead by. Gateways hear of a sender's progress at about the same time, and must submit in order.
+const staggerBy = 2 * time.Millisecond
+
+// A headStart lets a steady call go on while the nonces just before its own are at other nodes.
+//
+// To hear that one of those is placed takes a trip to the log, and a sender that paid that for each nonce would soon queue behind itself.
+// But as a rule that one is on its way already. So a steady call is submitted ahead of its turn.
+// The sequencers turn it down if it has come too soon, which spoils nothing. It is tried once more each time that its sender has moved.
+type headStart struct {
+	isFit   bool   // its last run was steady, and succeeded
+	isAhead bool   // its last attempt was submitted before its turn was known to have come
+	again   uint64 // its sender's next must reach this before another is. It only grows, so there are at most steadyChain
+}
+
+// aheadAt returns when a job that is not next may be submitted all the same, or step.Never.
+func (p *Pool) aheadAt(j *job) time.Duration {
+	s, h := j.sender, &j.headStart
+	isNear := s.known && !s.isStuck && !s.isNext(j) && j.tx.Nonce-s.next <= steadyChain
+	if !isNear || !h.isFit || s.next < h.again || j.exposure != unsent || j.isForLane() {
+		return step.Never
+	}
+	hasNotLeft := func(before *job) bool { return before.state < atLane }
+	if slices.ContainsFunc(s.jobs.Between(s.next, j.tx.Nonce), hasNotLeft) {
+		return step.Never
+	}
+	if p.age(j) >= backlogAge || p.finisher.IsCongested() || !p.mayLead(j) { // an overload must not get more attempts
+		return step.Never
+	}
+	return s.movedAt + time.Duration(j.tx.Nonce-s.next)*staggerBy
+}
+
+func (p *Pool) goesAhead(j *job) bool { return p.aheadAt(j) <= p.clock.Now() }
+
+// noteHeadStart is for a job that the pool is submitting.
+func (p *Pool) noteHeadStart(j *job) {
+	h := &j.headStart
+	if h.isAhead = j.sender.known && !j.sender.isNext(j); h.isAhead {
+		h.again = j.sender.next + 1
+		p.counts.Ahead++
 	}
 }

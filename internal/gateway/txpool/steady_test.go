@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -440,4 +441,48 @@ func TestManyClientsWithOneCallEachQueueOutsideTheLog(t *testing.T) {
 		atMost(n, "unfinished entries", len(n.log)-before-(len(all)-unanswered(all)), 300)
 	}
 	longestOf(all)
+}
+
+// startSteadySender returns a network with a slow log, and an account whose first call both gateways have heard of.
+func startSteadySender(t *testing.T) (*network, account) {
+	n := startSteady(t, counting())
+	a := n.newAccount()
+	n.logTakes = slowLog
+	longestOf(n.load("client", 100, time.Second, nearPool, inTurn)) // until that is usual
+	n.gateways[0].take(a.call(0, nearPool, nil)).runs(2 * slowLog)
+	longestOf([]*submission{n.gateways[1].take(a.call(1, nearPool, nil))})
+	n.pass(promptly)
+	return n, a
+}
+
+const slowLog = 40 * ms
+
+// Each nonce comes while the one before is on its way from the other gateway to the log.
+func TestASendersSteadyCallsDoNotWaitToHearOfEachOther(t *testing.T) {
+	n, a := startSteadySender(t)
+	var all []*submission
+	for nonce := range uint64(40) {
+		all = append(all, n.gateways[nonce%2].take(a.call(2+nonce, nearPool, nil)))
+		n.pass(slowLog / 2)
+	}
+	longestOf(all)
+	slow := slices.DeleteFunc(all, func(s *submission) bool { return s.took < slowLog+slowLog/2 })
+	atMost(n, "calls that waited for another", len(slow), 8) // a sample goes to the lane, which has to hear
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+func TestASteadyCallAfterAGapIsTriedOnceAndRunsWhenThatCloses(t *testing.T) {
+	n, a := startSteadySender(t)
+	later := n.gateways[1].take(a.call(3, nearPool, nil))
+	n.pass(500 * ms)
+	if c := n.counts(); c.Ahead != 1 || c.TooSoon != 1 || later.answered {
+		t.Fatalf("%d were ahead, and %d too soon. The answer is %v", c.Ahead, c.TooSoon, later.err)
+	}
+	if first := n.gateways[0].take(a.call(2, nearPool, nil)).runs(3 * slowLog); later.runs(3*slowLog) < first {
+		t.Error("they ran out of order")
+	}
+	never := n.gateways[1].take(a.call(5, nearPool, nil))
+	never.isRefused(10*time.Second, "nonce too high")
+	n.isLeftEmpty()
 }
