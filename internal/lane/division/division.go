@@ -2,6 +2,7 @@
 //
 // To each other all those seats are separate lanes, so no answer depends on the division. But a prediction is spoiled by another
 // seat's write of a key that it follows. So families that often meet on a key stay together, and so do those of a busy sender.
+// So do those between which many senders hurry, while one seat can carry them (ties.go).
 //
 //  1. Each lane node notes its offers in a Tally. Its Member sends those to the named lane, as a census.
 //  2. The named lane's Member finds which families meet (families.go), and proposes shares by their load (plan.go).

@@ -22,6 +22,7 @@ type network struct {
 	moves    int
 
 	lacksForerunners bool
+	early            uint64 // by how many nonces each call is
 }
 
 var named = protocol.Lane{Node: "lane-0", Term: 1}
@@ -91,7 +92,7 @@ func (n *network) call(sender byte, family protocol.Family, contracts ...byte) {
 		o.Keys = append(o.Keys, entry.Claim{Key: entry.Key{Address: common.Address{19: contract}}, Write: true})
 	}
 	d := n.nodeOf(family)
-	d.tally.Note(o, family, func(a common.Address) bool { return d.loose[a[19]] })
+	d.tally.Note(o, n.early, family, func(a common.Address) bool { return d.loose[a[19]] })
 }
 
 // run has 500 rounds of traffic between two plans.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -40,6 +41,7 @@ type families struct {
 	loose    map[uint32]uint32 // the plan in which a lane last said so
 	writers  [recentPlaces]recent
 	senders  [recentPlaces]recent
+	ties     ties
 
 	calls, plans uint32
 	random       *rand.Rand
@@ -66,18 +68,23 @@ type recent struct {
 	check  uint32
 	at     uint32 // families.calls for a key, and families.plans for a sender
 	family uint8  // one more than its number, or 0
+	// lastOfAny is like family, for a sender, but counts light calls too.
+	lastOfAny uint8
 	// These count a sender's calls, which halve with each plan, and its changes of family in that plan.
 	calls, changes uint16
 }
 
-// A clan is families that are linked, directly or through others.
+// A clan is families that are linked or tied, directly or through others.
 type clan struct {
 	families []*family // the busiest first
 	load     float64
 }
 
-func newFamilies() *families {
-	return &families{byID: map[protocol.Family]*family{}, meetings: map[link]float64{}, loose: map[uint32]uint32{}, random: rand.New(rand.NewPCG(0, 0))}
+func newFamilies(now time.Duration) *families {
+	return &families{
+		ties: ties{changes: map[link]float64{}, tiedAt: map[link]uint32{}, since: now},
+		byID: map[protocol.Family]*family{}, meetings: map[link]float64{}, loose: map[uint32]uint32{}, random: rand.New(rand.NewPCG(0, 0)),
+	}
 }
 
 // open returns nil if there are too many.
@@ -130,6 +137,7 @@ func (all *families) note(call protocol.Call, keys []uint64) {
 		sender.at, sender.calls, sender.changes = all.plans, sender.calls>>(all.plans-sender.at), 0
 	}
 	sender.calls++
+	all.ties.note(f, sender, float64(call.Load), call.IsEarly)
 	if f.load += float64(call.Load); call.IsLight {
 		f.light++
 		return
@@ -175,11 +183,13 @@ func (all *families) isLoose(contract uint32) bool {
 	return isLoose
 }
 
+func (f *family) allCalls() float64 { return f.calls + f.light }
+
 func (f *family) isLight() bool {
 	if f.share.IsLight {
-		return lightShare*f.calls < 2*(f.calls+f.light)
+		return lightShare*f.calls < 2*f.allCalls()
 	}
-	return lightShare*f.calls < f.calls+f.light
+	return lightShare*f.calls < f.allCalls()
 }
 
 // fade ends a plan.
@@ -187,7 +197,7 @@ func (all *families) fade() {
 	all.plans++
 	maps.DeleteFunc(all.loose, func(_, at uint32) bool { return all.plans-at > loosePlans })
 	for _, f := range all.byID {
-		if f.calls, f.light, f.load = fading*f.calls, fading*f.light, fading*f.load; f.calls+f.light < forgotten {
+		if f.calls, f.light, f.load = fading*f.calls, fading*f.light, fading*f.load; f.allCalls() < forgotten {
 			delete(all.byID, f.id)
 			all.byNumber[f.number] = nil
 		}
@@ -236,7 +246,7 @@ func (all *families) clans() (clans []*clan) {
 		}
 		return n
 	}
-	for _, l := range all.links() {
+	for _, l := range append(all.links(), all.ties.links()...) {
 		if a, b := root(l[0]), root(l[1]); a != b {
 			parents[max(a, b)] = min(a, b) + 1
 		}

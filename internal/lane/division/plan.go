@@ -72,7 +72,7 @@ type move struct {
 }
 
 func newPlanner(named protocol.Lane, restless bool, now time.Duration) *planner {
-	return &planner{named: named, restless: restless, families: newFamilies(), nodes: map[string]*node{}, plannedAt: now, forerunnersAt: now}
+	return &planner{named: named, restless: restless, families: newFamilies(now), nodes: map[string]*node{}, plannedAt: now, forerunnersAt: now}
 }
 
 func (p *planner) hear(census *protocol.Census, now time.Duration) {
@@ -147,6 +147,11 @@ func (p *planner) isMoveOver(d *protocol.Division, now time.Duration) bool {
 // plan keeps linked families together, and then relieves the busy nodes, and within each node the strained loops.
 func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.LaneShare {
 	p.adopt(d)
+	if p.families.ties.review(p.families, p.isStrained(), now) {
+		for _, f := range p.families.byID {
+			f.staysUntil = 0
+		}
+	}
 	clans := p.families.clans()
 	for _, c := range clans {
 		c.seat(c.home())
@@ -182,6 +187,16 @@ func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.LaneS
 	shares := p.shares(d)
 	p.families.fade()
 	return shares
+}
+
+// isStrained reports whether any seat was, as of the last plan.
+func (p *planner) isStrained() bool {
+	for _, n := range p.nodes {
+		if slices.ContainsFunc(n.loops[:n.count], func(l loop) bool { return l.strain.plans >= plansToMove }) {
+			return true
+		}
+	}
+	return p.restless
 }
 
 // adopt gives each family its share in a division. Those that an earlier planner listed are kept until they have faded.

@@ -50,11 +50,11 @@ type Tally struct {
 }
 
 // Note takes an offer. isLoose says whether no prediction follows a contract's values.
-func (t *Tally) Note(o *protocol.Offered, family protocol.Family, isLoose func(common.Address) bool) {
+func (t *Tally) Note(o *protocol.Offered, nonce uint64, family protocol.Family, isLoose func(common.Address) bool) {
 	if !t.isOn.Load() || t.calls.Load() >= mostCalls {
 		return
 	}
-	call := protocol.Call{Family: family, Sender: contractOf(&o.Sender), Load: uint16(callLoad + keyLoad*min(len(o.Keys), 4096))}
+	call := protocol.Call{Family: family, Sender: contractOf(&o.Sender), IsEarly: o.Next < nonce, Load: uint16(callLoad + keyLoad*min(len(o.Keys), 4096))}
 	keys, loose := make([]uint64, 0, mostKeys), make([]uint32, 0, 8)
 	var last *entry.Claim
 	var contract uint32

@@ -43,7 +43,7 @@ func (n *Node) Decode(offered *protocol.Offered) (_ *Offer, loop int, _ error) {
 	if loop > 0 && !n.isDivided.Load() {
 		n.isDivided.Store(true)
 	}
-	n.Tally.Note(offered, o.family, l.steering.isLoose)
+	n.Tally.Note(offered, o.Tx.Nonce, o.family, l.steering.isLoose)
 	return o, loop, nil
 }
 

@@ -283,4 +283,5 @@ type Call struct {
 	Load    uint16 // about the µs that it costs its node
 	Keys    uint16 // how many of the census's are its own
 	IsLight bool   // see LaneShare
+	IsEarly bool   // its gateway had not heard that the nonce before it is placed
 }
