@@ -303,3 +303,47 @@ func TestOneSenderDoesNotKeepUnrelatedCallsInOneLoop(t *testing.T) {
 		t.Error("they are in one loop")
 	}
 }
+
+// hurry is the traffic of a hundred senders, each of which makes eight calls a second, and changes family at each.
+func (n *network) hurry(round int) {
+	if round%5 == 0 {
+		n.call(byte(1+round/5), 1, 1)
+		n.call(byte(1+round/5), 2, 2)
+	}
+}
+
+func TestFamiliesStayTogetherOnlyIfTheirSendersWouldWaitForEachChange(t *testing.T) {
+	n := start(2, 1)
+	for _, phase := range []struct {
+		early    uint64
+		plans    int
+		areApart bool
+	}{{0, 10, true}, {1, 2, false}, {0, tiePlans, false}, {0, 40, true}} {
+		n.early = phase.early
+		if n.run(phase.plans, n.hurry); n.areApart(1, 2) != phase.areApart {
+			t.Fatalf("after %+v the division is %+v", phase, n.division)
+		}
+	}
+}
+
+func TestAStrainedSeatUndoesItsTiesUnlessTheLanesThenCarryLess(t *testing.T) {
+	for _, carriesLess := range []bool{false, true} {
+		n := start(2, 1)
+		n.early, n.nodes[0].loops[0].Strain = 1, 1
+		const plans = 100
+		apart := 0
+		for range plans {
+			n.run(1, func(round int) {
+				if n.hurry(round); !carriesLess || !n.areApart(1, 2) {
+					n.call(0, protocol.Family(1+round%2), byte(1+round%2))
+				}
+			})
+			if n.areApart(1, 2) {
+				apart++
+			}
+		}
+		if isMostlyApart := apart > plans/2; apart == 0 || isMostlyApart == carriesLess || n.moves > 8 {
+			t.Errorf("carrying less is %v: they were apart in %d plans, and moved %d times", carriesLess, apart, n.moves)
+		}
+	}
+}
