@@ -181,12 +181,12 @@ func (s *sender) holdsUp(j *job) bool {
 //
 // Behind an overloaded lane nearly every sender has several jobs waiting. If all went there, the lane would carry fewer
 // of those that need it. So they then go one at a time, unless they have come faster than that could take them.
-// Steady calls always do, unless they are far from their turn, or have come too soon once: the slower the network, the more of them overlap.
+// Steady calls always do, unless they are far from their turn: the slower the network, the more of them overlap.
 func (s *sender) isChained(j *job) bool {
 	if j.client.overloadsLane() {
 		return s.outrunsLog()
 	} else if j.nature.isSteady {
-		return s.outrunsLog() || !s.isNext(j) && s.known && (j.tx.Nonce > s.next+steadyChain || j.headStart.hasTried())
+		return s.outrunsLog() || !s.isNext(j) && s.known && j.tx.Nonce > s.next+j.headStart.patience()
 	}
 	if s.fast && s.jobs.Len() > 1 {
 		return true

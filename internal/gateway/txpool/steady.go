@@ -82,15 +82,21 @@ const staggerBy = 2 * time.Millisecond
 //
 // To hear that one of those is placed takes a trip to the log, and a sender that paid that for each nonce would soon queue behind itself.
 // But as a rule that one is on its way already. So a steady call is submitted ahead of its turn.
-// The sequencers turn it down if it has come too soon, which spoils nothing. It then follows that nonce in the lane or,
-// if that is overloaded, is tried once more each time that its sender has moved.
+// The sequencers turn it down if it has come too soon, which spoils nothing. If it is still over one nonce from its turn,
+// it then goes to a lane, unless that is overloaded. Otherwise it is tried once more each time that its sender has moved.
 type headStart struct {
 	isFit   bool   // its last run was steady, and succeeded
 	isAhead bool   // its last attempt was submitted before its turn was known to have come
 	again   uint64 // its sender's next must reach this before another is. It only grows, so there are at most steadyChain
 }
 
-func (h *headStart) hasTried() bool { return h.again > 0 }
+// patience returns how many nonces a steady call may be from its turn, and stay at its gateway.
+func (h *headStart) patience() uint64 {
+	if h.again > 0 {
+		return 1
+	}
+	return steadyChain
+}
 
 // aheadAt returns when a job that is not next may be submitted all the same, or step.Never.
 func (p *Pool) aheadAt(j *job) time.Duration {
