@@ -109,6 +109,7 @@ func (l *Lane) export() {
 	counter("steady", "Finished offers whose gateways were told that such calls may skip the lane.", func(c counts) uint64 { return c.Steady })
 	counter("recalls", "Times that it called the steady writers of some keys back, for a transaction that needs those to stand still.", func(c counts) uint64 { return c.Recalls })
 	counter("guesses", "Predictions that others built on before their witnesses had come.", func(c counts) uint64 { return c.Guesses })
+	counter("passes", "Attempts that were sent ahead of others, which waited for witnesses.", func(c counts) uint64 { return c.Passes })
 	counter("walks", "Walks over spoiled attempts, after the map turned out wrong.", func(c counts) uint64 { return c.Walks })
 	counter("reruns", "Predictions that were made again in those walks.", func(c counts) uint64 { return c.Reruns })
 	counter("steps_aside", "Waits outside the chain, for witnesses or code.", func(c counts) uint64 { return c.StepsAside })

@@ -163,6 +163,7 @@ func (l *lane) addMarks() {
 	marks := l.w.report.Marks
 	marks["lane finishes a transaction in another loop"] += int(c.Finished - l.loops[0].serial.Counts.Finished)
 	marks["lane finishes a transaction"] += int(c.Finished)
+	marks["lane sends an attempt past a guess"] += int(c.Passes)
 	marks["lane recalls steady writers"] += int(c.Recalls)
 	marks["lane goes ahead on a guess"] += int(c.Guesses)
 	marks["lane runs a transaction ahead"] += int(c.RunsAhead)

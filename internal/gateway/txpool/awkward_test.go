@@ -150,3 +150,34 @@ func TestTheLaneSaysWhatABurstHasWaitedFor(t *testing.T) {
 		atMost(n, "the error in the wait for "+name, each, promptly)
 	}
 }
+
+// startTwoDrops returns a network with a hot drop in each group. Those of the second are slow to give witnesses.
+func startTwoDrops(t *testing.T, slowBy time.Duration) (n *network, slow common.Address) {
+	slow = addressIn(1, "slow drop")
+	n = startWithHot(t, map[common.Address][]byte{nearPool: mint().Bytes(), slow: mint().Bytes()})
+	longestOf(append(n.load("client", 100, 100*ms, slow, inTurn), n.load("client", 100, 100*ms, nearPool, inTurn)...))
+	n.farBy[1] = slowBy
+	return n, slow
+}
+
+func TestAnAttemptPassesAGuessThatItDoesNotDependOn(t *testing.T) {
+	n, slow := startTwoDrops(t, 15*ms)
+	stopSlow, stop := n.stream(ms, slow, nil), n.stream(3*ms, nearPool, nil)
+	n.pass(500 * ms)
+	stopSlow()
+	median, _ := stop()
+	atMost(n, "the others' median wait", median, 12*ms)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}
+
+// Each mint's witness is overdue. If it were withdrawn, the next would need the same.
+func TestMintsGoOnGuessingWhileTheirGroupIsSlow(t *testing.T) {
+	const slowBy = 40 * ms
+	n, slow := startTwoDrops(t, slowBy)
+	all := n.load("client", 1000, 500*ms, slow, inTurn)
+	atMost(n, "the longest wait", longestOf(all), 5*slowBy)
+	atMost(n, "holds", n.lane.Counts.Holds, 0)
+	atMost(n, "voids", n.voids(), 0)
+	n.isLeftEmpty()
+}

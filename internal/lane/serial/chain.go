@@ -35,16 +35,27 @@ const mostMargin, marginFades = mostLead - leastLead, 64
 // then takes only trickle jobs in each sweepEvery. It does not stop, since those others may be waiting for a group that is down.
 const mostUnfinished, trickle = 8192, 16
 
+// An attempt may be sent ahead of mostPassed that wait for witnesses, if it does not depend on them.
+const mostPassed = 1024
+
+// An attempt whose witnesses are overdue is withdrawn as soon as it holds up a bystander. Otherwise it waits mostPatience times
+// as long, since all behind it would be run again, and then wait for the same group.
+const mostPatience = 4
+
+// Unsent attempts are numbered from firstUnsent, and anew from 1 as they are sent.
+const firstUnsent = 1 << 62
+
 // So many attempts leave their memory to later ones, unless they had very many keys.
 const keptSpares, keptUses = 4096, 128
 
-// A chain is the lane's unfinished attempts, in the order in which they were predicted, which is that of the log.
+// A chain is the lane's unfinished attempts, in the order of the log: those that have been sent, and then the others as they were predicted.
 type chain struct {
 	sent, unsent []*attempt          // both may still have attempts that are over
 	unanswered   step.FIFO[*attempt] // those of sent that may have no answer yet
 	unfinished   int
 	newestBase   entry.Position // of any cell. No use of an attempt with a later position is passed
-	numbered     uint64         // attempts so far
+	numbered     uint64         // the last attempt's number
+	numberedSent uint64         // and that of the last to be sent
 	begun        int            // jobs that have left a queue since the last sweep
 	stale        byNumber       // those that may no longer stand
 	walking      fair.Debt      // see walkShare
@@ -120,6 +131,9 @@ type attempt struct {
 	void        bool     // as far as is known
 
 	fetches   []*fetch.Fetch  // while it is unsent: of the witnesses that it has guessed
+	overdueAt time.Duration   // when those are
+	behind    *attempt        // while it is unsent: what heldUpBy last found
+	late      *attempt        // as of the last sendReady: itself or one that holds it up, if that has overdue witnesses
 	submitted *finish.Attempt // once it is sent
 	after     []*attempt      // while it is sent: those that it must follow
 	place     *entry.Place    // once it is placed
@@ -204,6 +218,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 		return false
 	}
 	j.freeOfBlock(p)
+	j.hasStrayed = j.hasStrayed || !slices.Equal(cells, j.cells)
 	fetches, group := l.fetchMissing(j, cells)
 	if j.Exact && lastWriter(cells) == nil {
 		l.holdOf(j).hasRenewed = true
@@ -215,7 +230,7 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	case run.Lacks != protocol.CodeRef{} && fetches == nil:
 		l.awaitCode(j, run.Lacks)
 		return false
-	case !run.IsWhole() || fetches != nil && (!mayGuess || group != prompt):
+	case !run.IsWhole() || fetches != nil && (!mayGuess || !j.guessesAt(group)):
 		j.rounds++
 		l.loadPages(j, cells)
 		l.awaitOrRetry(j, fetches)
@@ -237,6 +252,10 @@ func (l *Lane) adopt(a *attempt, p *prediction, mayGuess bool) bool {
 	a.run, a.claims, a.inputs, a.predictedAt = run, p.claims, p.inputs, now
 	run.Result.Accesses = nil
 	l.setFetches(a, fetches)
+	a.behind, a.overdueAt = nil, now+j.cost // its fetches leave only once its run is over
+	if group == prompt {
+		a.overdueAt += l.log.Overdue()
+	}
 	for i := 0; p.offeredAsOf < l.log.Renew && i < len(p.uses); i++ {
 		p.uses[i].isOffered = false
 	}
@@ -301,6 +320,11 @@ const (
 	overdue
 	absent
 )
+
+// guessesAt reports whether a job may guess at the keys of such groups. One that has strayed would come back from a wait to find that it needs others.
+func (j *job) guessesAt(group health) bool {
+	return group == prompt || group == overdue && j.hasStrayed
+}
 
 // fetchMissing asks for the witnesses that a job lacks. It stops at a key whose group is down: an earlier guess may have led there.
 func (l *Lane) fetchMissing(j *job, cells []*cell) (fetches []*fetch.Fetch, worst health) {
@@ -403,34 +427,61 @@ func lastWriter(cells []*cell) *attempt {
 	return nil
 }
 
-// sendReady submits the attempts at the front of the chain that lack nothing, and returns when it may have more to do.
+// sendReady submits the attempts that lack nothing and follow none that does, and returns when it may have more to do.
 func (l *Lane) sendReady() time.Duration {
 	c, now := &l.chain, l.clock.Now()
 	var ready []*finish.Attempt
+	due, seen, waiting := step.Never, 0, 0
+	var firstLate *attempt
 	defer func() {
+		c.dropSent(seen)
 		if ready != nil {
 			l.world.Submit(ready)
 		}
 	}()
-	for l.repair(); len(c.unsent) > 0; l.repair() {
-		a := c.unsent[0]
-		if a.phase == over {
-			c.unsent[0], c.unsent = nil, c.unsent[1:]
+	for l.repair(); seen < len(c.unsent) && waiting < mostPassed; l.repair() {
+		a := c.unsent[seen]
+		if a.phase != unsent {
+			seen++
 			continue
 		}
-		// Its fetches left only once its run was over.
-		if due := a.predictedAt + a.job.cost + l.log.Overdue(); anyOpen(a.fetches) && now < due {
-			return due
+		if waiting > 0 && l.keepsItsPlace(a) {
+			if firstLate != nil && firstLate.phase == unsent {
+				l.withdrawFor(firstLate, firstLate)
+				return now
+			}
+			break
+		}
+		a.late = nil
+		if first := a.heldUpBy(); first != nil {
+			if a.late = first.late; a.isBystander(first) {
+				l.withdrawFor(first, first.late)
+				return now
+			}
+			seen, waiting = seen+1, waiting+1
+			continue
+		}
+		if anyOpen(a.fetches) {
+			until := a.overdueAt
+			if now >= until && !l.keepsItsPlace(a) {
+				a.late, firstLate, until = a, cmp.Or(firstLate, a), until+(mostPatience-1)*l.log.Overdue()
+			}
+			if now < until {
+				if due = min(due, until); l.keepsItsPlace(a) {
+					break
+				}
+				seen, waiting = seen+1, waiting+1
+				continue
+			}
 		}
 		if a.fetches != nil && (anyOpen(a.fetches) || slices.ContainsFunc(a.uses, func(u use) bool { return !u.cell.witnessed })) {
-			a.job.rounds++
-			l.withdraw(a)
+			l.withdrawFor(a, a)
 			continue
 		}
 		switch l.timing(a.run, a.aim, now) {
 		case predict.Early:
 			c.wasEarly(a)
-			return now + l.log.UntilNextBlock()
+			return min(due, now+l.log.UntilNextBlock())
 		case predict.Late:
 			l.Counts.Late++
 			c.wasLate(a)
@@ -438,10 +489,64 @@ func (l *Lane) sendReady() time.Duration {
 			l.repair()
 			return now // by a clock that has moved on
 		}
+		if waiting > 0 {
+			l.Counts.Passes++
+			a.moveUsesAhead()
+		}
 		ready = append(ready, l.send(a))
-		c.unsent[0], c.unsent = nil, c.unsent[1:]
 	}
-	return step.Never
+	return due
+}
+
+// dropSent leaves only the unsent attempts among the first of c.unsent.
+func (c *chain) dropSent(first int) {
+	to := first
+	for _, a := range slices.Backward(c.unsent[:first]) {
+		if a.phase == unsent {
+			to--
+			c.unsent[to] = a
+		}
+	}
+	clear(c.unsent[:to])
+	c.unsent = c.unsent[to:]
+}
+
+// keepsItsPlace reports whether an attempt may neither pass another nor be passed, since its uses do not show all that it depends on.
+func (l *Lane) keepsItsPlace(a *attempt) bool {
+	j := a.job
+	return j.Exact || j.Heavy || j.Tx.Delegations.HasAuthorizations() || l.isHeld(j)
+}
+
+// heldUpBy returns an unsent attempt that has to reach the log before this one, or nil.
+func (a *attempt) heldUpBy() *attempt {
+	if a.behind != nil && a.behind.phase == unsent {
+		return a.behind
+	}
+	a.behind = a.previous
+	for i := 0; a.behind == nil || a.behind.phase != unsent; i++ {
+		if i == len(a.uses) {
+			a.behind = nil
+			break
+		}
+		a.behind = a.uses[i].mustFollow()
+	}
+	return a.behind
+}
+
+// isBystander reports whether an attempt would be rid of a late witness if the one that holds it up were withdrawn.
+// One that has strayed is not: its keys follow the values, so it would probably need that very witness next.
+func (a *attempt) isBystander(first *attempt) bool {
+	return a.late != nil && a.late.phase == unsent && first != a.previous && !a.job.hasStrayed
+}
+
+// withdrawFor takes back an attempt until the witnesses of a late one, which may be itself, have come.
+func (l *Lane) withdrawFor(a, late *attempt) {
+	fetches := late.fetches
+	if a == late {
+		a.job.rounds++
+	}
+	l.remove(a)
+	l.retry(a.job, fetches)
 }
 
 // timing is predict.Log.Timing with the margin.
@@ -509,7 +614,9 @@ func (l *Lane) send(a *attempt) *finish.Attempt {
 		follow(u.from) // even if it is loose: a repair would pass that value on to later attempts
 		u.isLoose = u.isLooseOnceSent
 	}
-	a.phase, a.submitted, a.sentAt = sent, s, l.clock.Now()
+	l.chain.numberedSent++
+	a.phase, a.number, a.submitted, a.sentAt = sent, l.chain.numberedSent, s, l.clock.Now()
+	a.behind, a.late = nil, nil
 	l.chain.sent = append(l.chain.sent, a)
 	l.chain.unanswered.Push(a)
 	return s
@@ -551,6 +658,7 @@ func (l *Lane) remove(a *attempt) {
 		l.chain.markStale(a.follower)
 	}
 	s := a.job.sender
+	a.behind, a.late = nil, nil
 	a.uses, a.previous, a.follower, a.after, a.submitted, a.job.attempt = nil, nil, nil, nil, nil, nil
 	l.chain.unfinished--
 	l.seat.countAttempts(a.job.family, -1)

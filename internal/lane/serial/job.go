@@ -120,6 +120,7 @@ type job struct {
 	wasPredicted bool // and so its gateway's witnesses have been absorbed
 	hasWaited    bool // for another strand's train, since its last run
 	hasRecalled  bool // see recallWriters
+	hasStrayed   bool // a run of it here has used other keys than its gateway's
 	wasOvertaken bool // a slow run of it on a worker has not stood
 
 	footprint    footprint // of the first of its slow runs that made the same claims as the last

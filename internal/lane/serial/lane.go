@@ -2,7 +2,8 @@
 //
 // It takes the next offer from a fair queue, runs it on a private map, applies the writes to that map, and appends an
 // attempt to its chain. For a key that it lacks it guesses, and goes on while the witness is fetched. Attempts are handed
-// to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun.
+// to a finish.Finisher in the order of the chain, each once its witnesses have come and its block has begun. One that waits for witnesses
+// is passed by those that do not depend on it.
 //
 // Calls whose keys don't follow the values need no prediction, and the lane tells their gateways so (shape.go). The calls may be divided
 // among several nodes, and among several loops of each (node.go).
@@ -91,6 +92,7 @@ type Counts struct {
 	Steady           uint64 // finished offers whose gateways were told that such calls may skip the lane
 	Recalls          uint64 // times that it called the steady writers of a job's keys back to the lane
 	Guesses          uint64 // attempts that entered the chain before their witnesses had come
+	Passes           uint64 // attempts that were sent ahead of those
 	Walks            uint64
 	Reruns           uint64 // of the runs, those made in walks
 	StepsAside       uint64 // waits outside the chain, for witnesses or code
@@ -162,6 +164,7 @@ func New(config Config, clock *step.Clock, world World) *Lane {
 	l.shapes.byID, l.shapes.penalty = map[uint64]*shape{}, cmp.Or(config.Penalty, usualPenalty)
 	l.steering.penalty = int64(l.shapes.penalty)
 	l.chain.core, l.chain.executor, l.chain.lead = l.newCore(), execute.New(config.ChainID), 3*leastLead
+	l.chain.numbered = firstUnsent
 	l.heavy.core, l.holdsHad = l.newCore(), lru.NewBasicLRU[common.Hash, int](mostReturned)
 	l.startStrands()
 	return l

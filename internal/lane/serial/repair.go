@@ -127,7 +127,7 @@ func (l *Lane) aimPastWalk(took time.Duration) {
 	c, now := &l.chain, l.clock.Now()
 	var again time.Duration
 	for _, a := range c.unsent {
-		if a.phase == over || !l.isLate(a) {
+		if a.phase != unsent || !l.isLate(a) {
 			continue
 		}
 		c.markStale(a)

@@ -108,6 +108,33 @@ func (c *cell) placeOf(a *attempt) *use {
 	return u
 }
 
+// mustFollow returns the nearest attempt with which the use's may not change places, or nil.
+func (u *use) mustFollow() *attempt {
+	switch {
+	case u.attempt == nil:
+		return nil
+	case u.takesEffect() && u.prev != nil:
+		return u.prev.attempt
+	}
+	return u.from
+}
+
+// moveUsesAhead puts an attempt's uses before those of all other unsent attempts. It must have to follow none of them, so no input changes.
+func (a *attempt) moveUsesAhead() {
+	for i := range a.uses {
+		u := &a.uses[i]
+		prev := u.prev
+		for prev != nil && prev.attempt.phase == unsent {
+			prev = prev.prev
+		}
+		if c := u.cell; prev != u.prev {
+			*c.linkAfter(u.prev), *c.linkBefore(u.next) = u.next, u.prev
+			u.prev, u.next = prev, *c.linkAfter(prev)
+			*c.linkAfter(u.prev), *c.linkBefore(u.next) = u, u
+		}
+	}
+}
+
 // valueOf makes an attempt the view of a run in its place.
 func (a *attempt) valueOf(c *cell) common.Hash {
 	value, _ := c.after(c.placeOf(a))
