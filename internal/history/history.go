@@ -154,7 +154,7 @@ func Run(ctx context.Context, env *node.Env) error {
 	upkeep.Go(func() { h.indexAddresses(ctx) })
 	upkeep.Go(func() { h.recheck(ctx) })
 	upkeep.Go(func() { h.audit.run(ctx) })
-	upkeep.Go(func() { relaychoice.New(env.Network, env.Log).Run(ctx) })
+	upkeep.Go(func() { relaychoice.New(env.Network, env.Log, func() {}).Run(ctx) })
 	var lag node.Lag
 	env.ReadyUnless(lag.NotReady)
 	upkeep.Go(func() { lag.Watch(ctx, env, h.hasWhatIsPruned) })

@@ -60,7 +60,8 @@ func Run(ctx context.Context, env *node.Env) error { return RunMiscomputing(ctx,
 // RunMiscomputing is Run for tests, with a function that may spoil each of the host's own runs.
 func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.Entry, *evm.Result)) error {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env), relays: relaychoice.New(env.Network, env.Log)}
+	h := &host{env: env, folders: folders.Of(env), engines: engine.NewSeries(env)}
+	h.relays = relaychoice.New(env.Network, env.Log, h.engines.ChangeRelay)
 	h.engines.Miscompute = miscompute
 	h.reserve = reserve.New(env, h.folders.Path(StateFolder))
 	h.life = newLifeMetrics(h)

@@ -172,7 +172,7 @@ func (b *Brake) lagAt(at time.Duration) time.Duration {
 	return max(at-b.entries.Peek().at, 0)
 }
 
-// hear takes the middle replica's progress.
+// hear takes the fastest replica's progress.
 func (b *Brake) hear(now time.Duration, p progress) {
 	if b.movedAt = max(b.movedAt, p.ranAt); p.reached <= b.reached && (b.entries.Len() == 0 || b.entries.Peek().position > p.reached) {
 		return

@@ -22,7 +22,7 @@ const (
 const AnyReplica = -1
 
 // Each question wakes a host. So a group is asked after each askAfterGas, but no sooner than after busyEvery, and no later than after quietEvery.
-// Only of a group that is about as busy as that allows, or lags, is each replica asked. That goes on for closelyFor.
+// A group that is about as busy as that allows, or lags, is watched closely for closelyFor: its fastest replica is asked, and each if that one lags or is silent.
 const (
 	askAfterGas  = 2_000_000
 	pressedEvery = 50 * time.Millisecond
@@ -38,8 +38,8 @@ const silentAfter = 2 * time.Second
 
 // A Group follows one group's progress, and has the brakes that go by it. The zero value is ready for use.
 //
-// It goes by the middle replica, and by the faster of two. One slow machine then holds nothing back, since the others serve the group.
-// Nor can one fast machine hide that the group has no replica to spare.
+// It goes by the fastest replica, since that serves the group. So a slow replica holds back no more than a dead one.
+// It catches up by copying results, with bounded memory, and the fastest takes over its share of the runs, which then shows in that one's lag.
 type Group struct {
 	Brakes [Kinds]Brake
 
@@ -47,10 +47,9 @@ type Group struct {
 	gas      uint64         // that was sent since the last question
 	askedAt  time.Duration
 	replicas []replica // AnyReplica, and then each by its number
-	// isClose means that the last question went to each replica, and that only their answers count.
+	// isClose means that the last question went to replicas by their numbers, and that only such answers count.
 	isClose    bool
 	closeUntil time.Duration
-	sorted     []progress // memory for middle
 }
 
 // A replica is what one has last said.
@@ -59,6 +58,9 @@ type replica struct {
 	askedAt, heardAt time.Duration
 	progress         [Kinds]progress
 }
+
+// isSilent reports whether its last question is open or has failed. A nil replica is silent.
+func (r *replica) isSilent() bool { return r == nil || r.isAsked || r.heardAt < r.askedAt }
 
 type progress struct {
 	reached  entry.Position // it had begun the entries up to here, but for those that lack an input
@@ -83,9 +85,11 @@ func (g *Group) Sent(now time.Duration, kind Kind, w Work, position entry.Positi
 // Tick acts on the answers so far, and calls ask for each replica whose progress is wanted. Each such question must end in Hear.
 func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
 	isPressed, hasWork := false, false
+	var fastest [Kinds]*replica
 	for kind := range Kinds {
 		b := &g.Brakes[kind]
-		if p, isKnown := g.middle(now, kind); isKnown {
+		if fastest[kind] = g.fastest(now, kind); fastest[kind] != nil {
+			p := fastest[kind].progress[kind]
 			b.hear(now, p)
 			isPressed = isPressed || b.isPressed(p.askedAt)
 		}
@@ -106,6 +110,8 @@ func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
 	}
 	wasClose := g.isClose
 	g.askedAt, g.gas, g.isClose = now, 0, now < g.closeUntil
+	hasChanged := g.isClose != wasClose || len(g.replicas) <= replicas
+	asksEach := isPressed || hasChanged || slices.ContainsFunc(fastest[:], (*replica).isSilent)
 	g.replicas = append(g.replicas, make([]replica, max(replicas+1-len(g.replicas), 0))...)
 	for i := range replicas + 1 {
 		r := &g.replicas[i]
@@ -115,7 +121,7 @@ func (g *Group) Tick(now time.Duration, replicas int, ask func(replica int)) {
 		if g.isClose != wasClose { // it has had no chance to answer
 			r.heardAt = now
 		}
-		if !r.isAsked {
+		if !r.isAsked && (asksEach || slices.Contains(fastest[:], r)) {
 			r.isAsked, r.askedAt = true, now
 			ask(i - 1)
 		}
@@ -147,18 +153,18 @@ func (g *Group) Hear(now time.Duration, number int, reply *protocol.ProgressRepl
 	r.heardAt = now
 }
 
-func (g *Group) middle(now time.Duration, kind Kind) (_ progress, isKnown bool) {
-	g.sorted = g.sorted[:0]
+// fastest returns nil if no replica's answer counts.
+func (g *Group) fastest(now time.Duration, kind Kind) (best *replica) {
 	for i := range g.replicas {
-		if r := &g.replicas[i]; g.isClose == (i > 0) && now-r.heardAt <= silentAfter {
-			g.sorted = append(g.sorted, r.progress[kind])
+		r := &g.replicas[i]
+		counts := g.isClose == (i > 0) && now-r.heardAt <= silentAfter
+		if counts && (best == nil || r.progress[kind].compare(best.progress[kind]) > 0) {
+			best = r
 		}
 	}
-	if len(g.sorted) == 0 {
-		return progress{}, false
-	}
-	slices.SortFunc(g.sorted, func(a, b progress) int {
-		return cmp.Or(cmp.Compare(a.reached, b.reached), cmp.Compare(a.askedAt, b.askedAt))
-	})
-	return g.sorted[len(g.sorted)/2], true
+	return best
+}
+
+func (p progress) compare(other progress) int {
+	return cmp.Or(cmp.Compare(p.reached, other.reached), cmp.Compare(p.askedAt, other.askedAt))
 }

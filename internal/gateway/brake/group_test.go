@@ -27,3 +27,39 @@ func TestAGroupThatGetsNextToNothingIsNotAsked(t *testing.T) {
 		}
 	}
 }
+
+// watchBusyGroup sends a busy group an entry each 10 ms, and returns how many questions it got. Each replica loses so much of a second, or is silent if that is negative.
+func watchBusyGroup(g *Group, from, to time.Duration, lags [3]time.Duration) (questions int) {
+	const tick = 10 * time.Millisecond
+	for now := from; now < to; now += tick {
+		g.Sent(now, Light, Work{Gas: askAfterGas}, entry.Position(now/tick))
+		g.Tick(now, len(lags), func(replica int) {
+			questions++
+			if lag := lags[max(replica, 0)]; lag >= 0 {
+				reached := entry.Position(from/tick + (now-from)*(time.Second-lag)/time.Second/tick)
+				g.Hear(now, replica, &protocol.ProgressReply{Light: reached, Heavy: entry.Forever, Taken: entry.Forever})
+			}
+		})
+	}
+	return questions
+}
+
+func TestOnlyTheFastestReplicaIsAskedWhileItKeepsUp(t *testing.T) {
+	const slow, silent = 500 * time.Millisecond, -1
+	for _, then := range []struct {
+		lags   [3]time.Duration
+		brakes bool
+	}{
+		{[3]time.Duration{slow, slow, 0}, false}, {[3]time.Duration{silent, slow, 0}, false},
+		{[3]time.Duration{slow, slow, slow}, true}, {[3]time.Duration{silent, slow, slow}, true},
+	} {
+		var g Group
+		if questions := watchBusyGroup(&g, time.Second, 11*time.Second, [3]time.Duration{}); questions > 110 {
+			t.Errorf("%d questions in 10 s", questions)
+		}
+		watchBusyGroup(&g, 11*time.Second, 13*time.Second, then.lags)
+		if g.Brakes[Light].IsOn() != then.brakes {
+			t.Errorf("with lags of %v, the brake is on: %v", then.lags, !then.brakes)
+		}
+	}
+}

@@ -246,9 +246,16 @@ func TestOneSlowReplicaHoldsNothingBack(t *testing.T) {
 	atMost(o.network, "the longest wait", longestOf(o.sent["client"]), promptly)
 }
 
-func TestTwoSlowReplicasHoldWorkBack(t *testing.T) {
+func TestTwoSlowReplicasHoldNothingBack(t *testing.T) {
 	o := startHostsLoad(t, map[string]int{"client": 800})
 	o.slowReplicas = 2
+	o.watch(6 * time.Second)
+	atMost(o.network, "the longest wait", longestOf(o.sent["client"]), promptly)
+}
+
+func TestThreeSlowReplicasHoldWorkBack(t *testing.T) {
+	o := startHostsLoad(t, map[string]int{"client": 800})
+	o.slowReplicas = 3
 	o.watch(4 * time.Second)
 	_, most, _ := o.watch(2 * time.Second)
 	atMost(o.network, "entries in a quarter of a second, of which the slow replicas run 125", most, 140)

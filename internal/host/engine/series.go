@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/wait"
 )
 
 // A Series is a host's engines, one after another, and what outlasts each of them.
@@ -76,6 +77,15 @@ func (h *Series) Running() *Engine { return h.running.Load() }
 
 // Late is signalled when an engine that IsLate has got entries.
 func (h *Series) Late() <-chan struct{} { return h.late }
+
+// ChangeRelay has the engine give up its open request at a slow relay. That may have been so far behind
+// that the next no longer has in its memory the settlements which the engine lacks.
+func (h *Series) ChangeRelay() {
+	if e := h.Running(); e != nil {
+		wait.Signal(e.follower.overtaken)
+		go e.lookUpOverdue(e.watermark())
+	}
+}
 
 // TakeSealed returns the position up to which history has the log, or 0 unless a relay has said so since the last call.
 func (h *Series) TakeSealed() uint64 { return h.sealed.Swap(0) }

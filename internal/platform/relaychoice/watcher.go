@@ -29,6 +29,7 @@ const (
 type Watcher struct {
 	network *peers.Network
 	log     *slog.Logger
+	moved   func()
 	began   time.Time
 
 	looking  wait.Mutex // guards the rest
@@ -36,9 +37,9 @@ type Watcher struct {
 	blamedAt time.Time
 }
 
-// New returns a Watcher that does nothing until Run.
-func New(network *peers.Network, log *slog.Logger) *Watcher {
-	return &Watcher{network: network, log: log, began: time.Now(), choice: Choice{Tolerance: 1 + rand.Float64()}}
+// New returns a Watcher that does nothing until Run. It calls moved, which must not block, once the node has left a relay that held it back.
+func New(network *peers.Network, log *slog.Logger, moved func()) *Watcher {
+	return &Watcher{network: network, log: log, moved: moved, began: time.Now(), choice: Choice{Tolerance: 1 + rand.Float64()}}
 }
 
 // Run returns when the context ends.
@@ -79,12 +80,12 @@ func (w *Watcher) look(ctx context.Context) time.Time {
 		if !w.choice.Tried(time.Since(w.began), relays[current], relays[challenger], own.Sample, other.Sample) {
 			continue
 		}
-		if own.Cost >= slowCost && !own.Failed {
+		if passOver(members, challenger); own.Cost >= slowCost && !own.Failed {
 			w.blamedAt = time.Now()
+			w.moved()
 		}
 		w.log.Info("the node turns to another relay", "from", relays[current].Name, "cost", own.Cost, "to", relays[challenger].Name, "itsCost", other.Cost)
 		current, own = challenger, other
-		passOver(members, current)
 	}
 	passOver(members, current)
 	return w.blamedAt
