@@ -94,6 +94,14 @@ These were measured only together. With all three hosts of the token's group fro
 4,400 receipts a second touched the group, the fewest were 3,633, and the others' worst second had a p99 of 51 ms. So the hosts nearly kept up.
 At 9,000, on a machine that was overloaded even without the fault, one run carried 6,900 tx/s and one of `612f6442` 4,900. **Dips to a tenth of the mean remained** in both. A true overload of the hosts has not been timed on a quiet machine.
 
+## By the fastest replica
+On [400 groups](forerunners-on-separate-machines.md) the brake came on for everybody because of a few machines that lost half their time. The middle replica was meant to keep one to spare. But two *dead* replicas held nothing back, so two slow ones were worse than two dead.
+Nothing needs the brake there: a host's backlog is bounded, the rest waits at the relays, and a host that is seconds behind copies results. So the brake now goes by the fastest replica.
+
+- On the scripted network, with two replicas that run 500 of 800 entries a second, the group carried 500. Now it carries all, and no call is held. `TestTwoSlowReplicasHoldWorkBack` demanded the old way; its bounds now apply to three slow replicas.
+- While the fastest keeps up, only it is asked. That takes a busy group's questions from 30 a second for each shard to 10.
+- **The price:** if that replica dies, the group waits until another has caught up. This was not timed, and nor was the change on real processes.
+
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
 - A shard that sends a group little asks it only every 1.2 s, so it is slow to brake. Under 500,000 gas in that time, it does not ask.
