@@ -24,7 +24,7 @@ The first gateway counts the call and checks the key. The other takes the send a
 - **The first gateway still answers for it** when others ask about copies. Otherwise nobody would own up to a send that is between the two.
 
 ## Figures
-`peak` at 8,000 tx/s for 12 s (10 s in the last two rows), on 20 cores of a shared machine: three gateways, four groups, `--rtt 2ms`. The harm begins in the third second. Each row is one run, and every receipt was right.
+`peak` at 8,000 tx/s for 12 s (10 s in the last three rows), on 20 cores of a shared machine: three gateways, four groups, `--rtt 2ms`. The harm begins in the third second. Each row is one run, and every receipt was right.
 
 | One gateway | Build and balance | Carried | p50; p99, ms |
 |---|---|---|---|
@@ -35,9 +35,10 @@ The first gateway counts the call and checks the key. The other takes the send a
 | | Again | all | 23; 756 |
 | is stopped for 30 ms in every 60 | Before, in turn | all | 28; 142 |
 | | **Forwarding** | all | 28; 99 |
+| | No forwarding, with `least-outstanding` | all | 24; 91 |
 
 The machine's other work varied, so the first two rows may differ for that alone. A wrong guess: that stops would show the failure. A gateway with cores to spare makes up for each at once.
-A balancer does better than forwarding, since it needs no half second, and spares the slow machine the sockets too. Neither was measured on separate machines.
+The 756 ms were the first two seconds of the harm; later seconds had 89 to 250. A balancer does better than forwarding, since it needs no half second, and spares the slow machine the sockets too. Neither was measured on separate machines.
 
 ## What it does not do
 - A forwarded transaction is at another gateway. So `txpool_content` and a lookup by hash don't show it at the first, rivals meet only as between gateways, and a sender's burst is spread.

@@ -108,3 +108,23 @@ A gateway asks a group too seldom for requests to share a packet. So the next la
 
 **Resends cost a gateway about 50 µs each in its JSON-RPC front,** which was 45% of its CPU in one overload, and a third of that is parsing. But CPU is not what ends such a run. Offered 18,000 tx/s for 16 to 22 s by clients that give up after 2 s,
 one gateway's receipts fell to about 500 a second, before these changes too, and in the longest run to none. The gateway keeps each abandoned send open for a minute and answers that one, so resends fill the limit on sends in flight, and are refused. That is not fixed.
+
+## A gateway on 400 groups: `6679d5ed`
+Profiles of five well gateways, 10 s each, at 3,500 tx/s each of `peak`. They took about 635 µs for a transaction.
+
+| Part | Share | |
+|---|---|---|
+| Runs of the EVM | 16% | The prediction, and the run after ordering |
+| Signatures | 16% | A tenth of that checks others' first nonces |
+| The pools' loops | 20% | |
+| The scheduler and its wake-ups | 11% to 14% | `futex` alone has 6% |
+| Calls to other nodes: writing; reading | 7%; 8% | 2.9 calls for each transaction |
+| The updates | 7% | It grows with the whole network's rate |
+| The front door | 7% | |
+| Allocation, within the above | 6% | 34 KB for each transaction, and no site over 7% of that |
+
+**The profile is flat, and we found no large cut.** Of the calls, 0.83 are for witnesses, 0.60 for second runs, 0.38 submissions, 0.23 offers, 0.20 news for other gateways, 0.15 checks of signers and 0.13 the brake's.
+Most are paced by the clock, so their share falls with the rate: at 6,000 tx/s a gateway took 470 µs.
+
+News for all gateways had a reply from each, forty times a second and shard. It now asks for those twice a second, which by count saves about 0.19 replies for each transaction. The gain in time is below what a shared machine shows.
+One shard in place of two would halve the paced calls, but its loop would be nearly full at 10,000 tx/s. That was not tried.

@@ -49,6 +49,8 @@ These are single runs with two groups, on 20 cores that a full CI run had first 
 | A forerunner is | 97 to 122, then 410 and 399; 93 to 280 afterwards | Can't be told |
 | A cold start | p99 214 ms in the first second | No |
 
+A cold start at 11,200 tx/s on four groups and 20 shared cores had a p99 of 279 and 231 ms in its first second once gateways chose their replicas and could forward, and 310 before. That is still a miss.
+
 ## An overload with resends
 On four shared cores, 15,000 tx/s were offered with a time-out of 3 s. The network carried about 10,400 a second until the median wait passed that, and 7,400 from then on.
 Gateways then answered 15,000 calls a second with "unknown". Runs for each receipt stayed the same, hosts were asked for nothing, and under 2,000 jobs waited for a nonce. So nothing feeds itself.

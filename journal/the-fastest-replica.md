@@ -30,3 +30,14 @@ Processes on 20 cores of a shared machine: `peak` at 4,000 tx/s for 10 s on two 
 | After | 3.3; 3.6 | 7.1; 7.5 | 15; 15 | 62; 64 |
 
 So the whole wait shows no gain there. Two pairs on four crowded cores were worse after than before (p99 of 278 and 1,641 ms against 234 and 1,522), but their noise was sixfold. Many quiet groups on separate machines were not measured.
+
+## What earlier nonces add
+The phase also has the wait for a sender's earlier nonce, which the step `nonce` now shows apart. On the scripted network, with six gateways, a log that takes 20 ms, and late arrivals with a long tail, steady calls waited so long in all:
+
+| Each sender's calls a second | p50 | p90 | p99, ms |
+|---|---|---|---|
+| 10 | 25 | 39 | 66 |
+| 25, as `peak`'s busiest users at 35,000 tx/s | 31 | 62 | 99 |
+| 70, as at 100,000 | 78 | 127 | 161 |
+
+They went one in each trip to the log. So for busy senders that wait is larger than a slow replica's.

@@ -80,11 +80,12 @@ func newStats(p *Pipeline) *stats {
 	return s
 }
 
-var stepNames = [...]string{"prepare", "predict", "hold", "order", "execute"}
+// stepNames follow each other, but for the last: that is the part of the first until the transaction last stopped waiting for an earlier nonce.
+var stepNames = [...]string{"prepare", "predict", "hold", "order", "execute", "nonce"}
 
 // stepsOf returns how long each of stepNames took.
 func stepsOf(t *txpool.Timeline) [len(stepNames)]time.Duration {
-	return [...]time.Duration{t.Prepared, t.Predicted - t.Prepared, t.Submitted - t.Predicted, t.Placed - t.Submitted, t.Ended - t.Placed}
+	return [...]time.Duration{t.Prepared, t.Predicted - t.Prepared, t.Submitted - t.Predicted, t.Placed - t.Submitted, t.Ended - t.Placed, t.InTurn}
 }
 
 // answered takes a client's wait for its receipt.

@@ -30,6 +30,9 @@ import (
 // retryPause follows an upload of code that has failed. The sequencer will find it missing again.
 const retryPause = 100 * time.Millisecond
 
+// News for all gateways asks for replies only once in checkLinksEvery, which is enough to notice a dead connection.
+const checkLinksEvery = 500 * time.Millisecond
+
 // A dry run may take dryRunWithin, and all that wait for hosts may keep dryRunBytes.
 // A slow one fetches as it goes only if it takes at most a third of that: see share.HoldSpare.
 const (
@@ -47,6 +50,8 @@ type world struct {
 	cache  *cache.Cache
 	lane   *lane.Lane
 	idle   []*draft.Worker
+
+	checksLinksAt time.Duration
 }
 
 func newWorld(ctx context.Context, env *node.Env, runner *dryrun.Runner, memory *share.Pool, c *cache.Cache) *world {
@@ -87,10 +92,16 @@ func (w *world) Offer(lane string, request *protocol.OfferRequest, done func(err
 }
 
 func (w *world) TellBacklog(gateway string, news *protocol.BacklogNews) {
+	isCheck := gateway == "" && w.Clock.Now() >= w.checksLinksAt
+	if isCheck {
+		w.checksLinksAt = w.Clock.Now() + checkLinksEvery
+	}
 	w.Later(func() {
 		for _, m := range w.env.Network.Others(w.env.Network.WithRole(cluster.Gateway)) {
-			if gateway == "" || gateway == m.Name {
+			if isCheck || gateway == m.Name {
 				protocol.TellBacklog.Go(m.Peer, news, func(*protocol.None, error) {})
+			} else if gateway == "" {
+				_ = protocol.TellBacklog.Send(m.Peer, news) // any news may be lost
 			}
 		}
 	})
