@@ -47,6 +47,11 @@ In the profile of those runs the EVM has 52% of the gateway's time, the JSON 14%
 
 **Live, 50,000 tx/s was not shown:** the network here could not carry it. Offered that on 20 shared cores, it carried about 15,500, and the consumer followed at that rate, 3,700 positions behind the log's end, with every outcome from a forerunner.
 Beside that overload, it caught up 120,000 positions at 30,000 and 39,300 tx/s.
+Offered 20,000, the network carried that, and the consumer followed 19,900, ending 1,100 positions behind. Its gateway did nothing else, and took 0.63 of a core.
+The live way by itself, which is the last 40,000 positions of that run with every outcome from a forerunner, gave **69,300 and 65,100 tx/s** at two gateways.
+
+The scenario `streams` kills every gateway twice under about 70 tx/s, and compares each transaction with its receipt and each change with go-ethereum's replay. No gateway was killed at the high rates.
+Once each, its followers also came through the faults of `move` and of `history`. The stored networks of all three releases stream as their blocks have it.
 
 Without a subscriber no goroutine runs and no message is sent, which `TestStreamsShareTheirPagesAndNobodyAsksOnceAllAreClosed` holds. No step of a transaction was changed.
 

@@ -51,4 +51,16 @@ It is a prediction: a wallet that behaves otherwise once it is saved is bounded 
 | A change, and one gateway's reading of it | 0.1 µs | 170 µs |
 | A new gateway's first reading | 0.05 µs | 9.5 ms by appending, so it is now one copy |
 
+What everybody pays, in three alternating runs on that machine, before and after:
+
+| | Before | After |
+|---|---|---|
+| A run of `hot-pool` (`BenchmarkEntries`), µs | 6.30; 7.96; 6.17 | 7.18; 8.02; 6.39 |
+| An admission with a key (`BenchmarkAdmit`), ns | 694; 792; 726 | 754; 823; 774 |
+| One without, ns | 1,309; 1,380; 1,163 | 1,223; 1,300; 1,314 |
+
+The runs differ by less than their spread, but each pair is slower, by 1% to 14%. The only new work there is one call through an interface for each `CALL`. Whole networks were not compared.
+
+The first test of the wallet's callees passed without the compiled `CALL`'s part, because a trace's first runs give the interpreter's result. It now runs each case twenty times.
+
 A gateway reads twice a second, and the leader scans the list only if some voucher has changed. The scenario `vouchers` finds each one's use equal to its receipts' gas, with the leader and every gateway killed.

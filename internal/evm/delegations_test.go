@@ -140,8 +140,10 @@ func TestARunNotesWhomAWalletItselfCalls(t *testing.T) {
 		state := newMemory(p().Call(nil, nobody, 0, 0, 0, 0, 0), c.wallet)
 		state.values[entry.Key{Address: sender, Kind: entry.Code}] = entry.PointerTo(b)
 		msg := &Message{From: sender, To: &sender, Gas: 5_000_000, Delegations: entry.NewDelegations(true, nil)}
-		if r := tw.run(Env{}, msg, state, 0); len(r.WalletCalls) != c.want || r.Err != nil {
-			t.Errorf("%s: got %v, %v", name, r.WalletCalls, r.Err)
+		for range 20 { // the first runs of a trace give the interpreter's result
+			if r := tw.run(Env{}, msg, state, 0); len(r.WalletCalls) != c.want || r.Err != nil {
+				t.Fatalf("%s: got %v, %v", name, r.WalletCalls, r.Err)
+			}
 		}
 	}
 }
