@@ -51,3 +51,6 @@ One gap is new. A second process under a gateway's name is asked by nobody, so a
 ## Tests
 In `ops/roles`, `TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost` and `TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition` lost their marks.
 `TestWhatAnotherGatewayHasGivenIsAlreadyKnownWhateverBecomesOfThatGateway` holds the other side. `TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown` is expected to fail, and `TestWhatIsAlreadyKnownTooSoonHasItsReceiptAndRanOnce` shows what is kept then.
+
+## A proof without a new field?
+We looked for one later, by reading, and found none. An entry with the very witnesses that this gateway submitted may be an earlier send's, since gateways cache the same ones. A block that began after the request proves enough, but a first attempt nearly always lands in the open block.
