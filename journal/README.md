@@ -69,6 +69,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 
 - [Lanes](lanes.md): one serial loop for the hot keys, fed by credit.
 - [Forerunners](forerunners.md): nodes without state that run the whole log, and three wrong guesses about what bounds them.
+- [Second runs beside slow machines](second-runs-beside-slow-machines.md): forerunners read the leader, what they wait for, and a fallback in proportion.
 - [What a receipt waits for its second run](the-second-runs-wait.md): long polls at two hops, and the stream that replaced them.
 - [Several cores within one lane](running-ahead.md)
 - [Dividing the lane](dividing-the-lane.md): what is really contended on `peak`, and six ways to run it on many workers. A prototype.

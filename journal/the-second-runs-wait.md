@@ -2,6 +2,8 @@
 
 **Problem.** With forerunners, `hot-pool` at 2,000 tx/s went from a p50 of 12.9 ms to 15.9, and from a p99 of 25 to 32. On 400 groups at 45,000 tx/s, the median from order to outcome went from 2 ms to 13.
 
+Forerunner nodes have since come to [read the leader](second-runs-beside-slow-machines.md), and no relay.
+
 **The floor** is one round trip. A finisher hears of its position one trip after the leader has saved it, its question takes another, and the answer a third.
 So a forerunner has two trips in which to get the entry and run it. A follower has the entry after one.
 

@@ -133,6 +133,22 @@ func TestAForerunnerKeepsItsRunsWhileTheLogStandsStill(t *testing.T) {
 	}
 }
 
+func TestAForerunnerKeepsItsRunsWhenTheLeaderThatItReadsStops(t *testing.T) {
+	if clocktest.Run(t, TestAForerunnerKeepsItsRunsWhenTheLeaderThatItReadsStops) {
+		return
+	}
+	c := rolestest.Start(t, cluster.Shape{Sequencers: 3, Gateways: 1, Relays: 1, Forerunners: 2})
+	network := c.Dial(certs.Operator)
+	paid := payOnce(t, c, network, 0)
+	c.Stop(network.Leader().Name)
+	later := payOnce(t, c, network, 1)
+	for _, m := range network.Forerunners() {
+		if before, after := runAt(t, m, paid).State, runAt(t, m, later).State; before == protocol.RunBeforeStart || after != protocol.RunDone {
+			t.Errorf("%s has state %d for the entry before the change, and %d for that after it", m.Name, before, after)
+		}
+	}
+}
+
 // A finisher hears of a position one trip after the leader has saved it, and its question takes another.
 // By then a forerunner has the entry, if it reads the leader, or is carried by a relay that reads a follower.
 func TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow(t *testing.T) {
