@@ -550,7 +550,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [567](bug-567-a-stablecoin-passed-for-a-structure.md) | A stablecoin passed for a structure, so all its payments were hot | fixed |
 | [569](bug-569-an-idle-upload-spoiled-its-snapshot.md) | On an idle network, each upload made its snapshot useless for every earlier time | fixed |
 | [568](bug-568-a-backup-without-its-snapshots.md) | A backup that had lost its snapshots was listed as whole, and a whole one expired for it | fixed |
-| [570](bug-570-a-chain-that-relays-have-pruned.md) | A gateway or lane that is behind by the retention ends a chain link by link | open |
+| [570](bug-570-a-chain-that-relays-have-pruned.md) | A gateway or lane that is behind by the retention ends a chain link by link | fixed |
 | [571](bug-571-an-expired-call-was-not-listed.md) | An expired call was missing from the list of its recipient | fixed |
 | [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |

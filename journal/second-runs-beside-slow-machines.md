@@ -36,7 +36,7 @@ Two slow forerunners still show at p99, since a steady call needs its inputs fro
 
 ## What idle forerunners wait for
 We suspected the chain of swaps, hopping between goroutines. A throw-away patch noted each entry's times, and walked back through the writers that it had waited for.
-To imitate a hypervisor that is slow to wake an idle core, the forerunner ran under `chrt -b` beside a busy loop of low priority on each of its eight cores. `lab/forestage` at 75,000 tx/s then showed the same signs: a median lag of 10 to 14 ms, against 2.7 to 3.6, with under three cores in use.
+To imitate a hypervisor that is slow to wake an idle core, the forerunner ran under `chrt -b` beside a busy loop of low priority on each of its eight cores. `lab/forestage` at 75,000 tx/s then showed the same signs: a median lag of 10 to 14 ms, against 2.7 to 3.6 in most runs without, with under three cores in use.
 
 | From an entry's batch to its answer, mean in µs | 40,000 tx/s | 75,000 |
 |---|---|---|
@@ -46,7 +46,7 @@ To imitate a hypervisor that is slow to wake an idle core, the forerunner ran un
 | Packing | 93 | 112 |
 | The loop has yet to look | 802 | 1,606 |
 
-**The chain does not hop:** one worker follows it. Four fifths of the time go to waiting for a thread to wake. The collector takes 2% of the CPU on the real machines, and the loop 7 to 11% of a core.
+**The chain does not hop:** one worker follows it. Four fifths of the time go to waiting for a thread to wake. The collector takes 2% of the CPU on the real machines, and the loop under a tenth of a core.
 On those, the wait for the log came on top, and we can't say how much it was. `weft_forerunner_log_wait_seconds_total` now tells.
 
 Two cures were tried under that imitation, and [neither is in](patches/forerunners-that-stay-awake.patch). Medians of the lag in ms, in alternating runs:
@@ -60,7 +60,7 @@ Two cures were tried under that imitation, and [neither is in](patches/forerunne
 Yielding gained in all five pairs. But without the imitation its p99 was worse in both pairs, at 24 and 19 ms against 17, and it can put a chain behind other work. The imitation is unfair to spinning, since its busy loops take a spinner's core too. Only real machines can judge these two.
 
 ## A fallback in proportion
-A forerunner counted as *behind* after 250 ms without a prompt answer. So one that was steadily 25 ms late sent all steady calls to a lane, whose p99 was 210 to 280 ms. It also made every gateway borrow the pool's whole chain: 24,000 to 61,000 entries each, in five minutes at 35,000 tx/s.
+A forerunner counted as *behind* after 250 ms without a prompt answer. So one that was steadily 25 ms late sent all steady calls to a lane, whose p99 was 210 to 280 ms. Without forerunners, every gateway also borrows the pool's whole chain. In one troubled run they borrowed 24,000 to 61,000 entries each, in five minutes at 35,000 tx/s.
 
 | A forerunner is | Then |
 |---|---|
@@ -71,4 +71,4 @@ A forerunner counted as *behind* after 250 ms without a prompt answer. So one th
 On the scripted clock, forerunners that were 25, 45, 90 and 190 ms late were all given up before, and none is now. At 400 ms they are (`TestInputsAreWaitedForUnlessForerunnersAreFarBehind`).
 The price is 50 ms more for steady calls when two forerunners freeze for good.
 
-We also suspected that a starved gateway would blame forerunners for its own stalls, and ask for reruns. It does not: the two that lost half their time asked for the fewest, under 0.6% of their entries.
+We also suspected that a starved gateway would blame forerunners for its own stalls, and ask for reruns. It does not: the two that lost half their time asked no more than the others, for under 0.6% of their entries.

@@ -36,6 +36,8 @@ type borrower struct {
 	wanted map[entry.Position]*loan // those that lack their entries
 	ended  step.FIFO[*loan]         // those that have their results, oldest first
 
+	isSeekingPruned bool // see prefetchIfPruned
+
 	isAsking bool
 	askLimit int                      // for the next request. One pruned position fails a whole request, so a failure halves it
 	lackCode map[common.Hash][]func() // what waits for each code that is being fetched
@@ -275,7 +277,7 @@ func (f *Finisher) tellTaker(a *Attempt, l *loan, whole *entry.Outcome) {
 		f.tell(a, &entry.Outcome{Position: l.position, Verdict: entry.Void}, nil)
 	case verdict == 0:
 		f.Counts.ToHosts.NoInput++
-		f.callHosts(a, func(o *entry.Outcome, err error) { f.takeStored(a, o, err) })
+		f.fetchStored(a)
 	default:
 		f.follow(a)
 	}

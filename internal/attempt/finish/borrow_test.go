@@ -7,7 +7,6 @@ import (
 	"weft.dev/weft/internal/attempt/finish"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/sequencer/feed"
-	"weft.dev/weft/lab/known"
 )
 
 // fallBehind has a node place a chain, none of which it finishes within that time.
@@ -150,8 +149,25 @@ func TestCodeThatIsNotAtHandIsFetched(t *testing.T) {
 	}
 }
 
+// The chain was predicted rightly, so its links have had early runs. None of those may count.
+func TestOnlyThePrunedPartOfAChainIsAskedOfHosts(t *testing.T) {
+	const links, pruned = 300, 100
+	n := start(t, 1, 2)
+	n.prunedThrough, n.onDisk = pruned, pruned
+	n.nodes[0].placeAndPause(0)
+	reader := n.nodes[1]
+	var last *finish.Attempt
+	for i := range links {
+		last = reader.call(i+1, nil)
+	}
+	n.pass(100*time.Millisecond + 20*roundTrips)
+	if reader.logs(last, links+1); len(reader.ended) != links || reader.Counts.FromHosts != pruned || reader.Counts.Stored != pruned {
+		t.Errorf("%d have ended, with %+v", len(reader.ended), reader.Counts)
+	}
+}
+
+// Bug 570.
 func TestAChainThatRelaysHavePrunedEndsInAFewRoundTrips(t *testing.T) {
-	known.Bug(t, 570).FailsWith("links have ended")
 	const links = 1000
 	n := start(t, 1, 2)
 	n.relaysErr, n.onDisk = errPruned, entry.Forever

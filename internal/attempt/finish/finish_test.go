@@ -52,17 +52,18 @@ type network struct {
 	nodes    []*node
 	senders  int
 
-	outcomes   []*entry.Outcome // by position, from 1
-	counts     []common.Hash    // after each position, from 0
-	entries    []*entry.Entry   // likewise, from 1
-	notes      map[entry.Position]*entry.Settlement
-	relaysErr  error
-	relaysTake time.Duration
-	hostsErr   error
-	hostsTake  time.Duration
-	runTakes   time.Duration
-	onDisk     entry.Position // up to here, hosts have no outputs
-	crowded    bool
+	outcomes      []*entry.Outcome // by position, from 1
+	counts        []common.Hash    // after each position, from 0
+	entries       []*entry.Entry   // likewise, from 1
+	notes         map[entry.Position]*entry.Settlement
+	relaysErr     error
+	relaysTake    time.Duration
+	hostsErr      error
+	hostsTake     time.Duration
+	runTakes      time.Duration
+	onDisk        entry.Position // up to here, hosts have no outputs
+	prunedThrough entry.Position // by relays
+	crowded       bool
 
 	listed      []cluster.Node
 	others      map[string]*other // the nodes that only make second runs
@@ -216,7 +217,15 @@ func (d *node) Outputs(request *protocol.OutputsRequest, done func(*protocol.Out
 func (d *node) Entries(request *protocol.EntriesRequest, done func(*protocol.EntriesReply, error)) {
 	reply := logtest.WithSources(request.Positions, 512, func(p entry.Position) (*entry.Entry, *entry.Settlement) { return d.entries[p-1], d.notes[p] })
 	d.pages++
-	d.clock.After(d.relaysTake, func() { d.later(func() { done(reply, d.relaysErr) }) })
+	d.clock.After(d.relaysTake, func() {
+		d.later(func() {
+			if slices.Min(request.Positions) <= d.prunedThrough {
+				done(nil, errPruned)
+			} else {
+				done(reply, d.relaysErr)
+			}
+		})
+	})
 }
 
 func (d *node) Code(ref protocol.CodeRef, done func(error)) {

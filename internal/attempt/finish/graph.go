@@ -1,6 +1,7 @@
 package finish
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -178,6 +179,33 @@ func (g *graph) runHere(a *Attempt) {
 	defer g.mu.Unlock()
 	a.ByHosts, a.isTaken = false, false
 	g.push(&g.released, a)
+}
+
+// readersOf returns the nearest attempts that wait for a result, directly or through each other.
+func (g *graph) readersOf(r *result, most int) (readers []*Attempt) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for next := 0; ; next++ {
+		for in := r.waiting; in != nil && len(readers) < most; in = in.next {
+			if !slices.Contains(readers, in.attempt) {
+				readers = append(readers, in.attempt)
+			}
+		}
+		if next == len(readers) {
+			return readers
+		}
+		r = readers[next].result
+	}
+}
+
+// leaveToHosts has an attempt be done without a run once its writers are final. It reports false, and does nothing, if the attempt is taken.
+func (g *graph) leaveToHosts(a *Attempt) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !a.isTaken {
+		a.ByHosts, a.outcome = true, nil // that of an early run
+	}
+	return !a.isTaken
 }
 
 // collect returns the attempts that are done, in exchange for an empty list.

@@ -21,7 +21,7 @@ func (f *Finisher) askHosts(a *Attempt) {
 	switch why := &f.Counts.ToHosts; {
 	case a.lacksInput():
 		why.NoInput++
-		f.callHosts(a, func(o *entry.Outcome, err error) { f.takeStored(a, o, err) })
+		f.fetchStored(a)
 		return
 	case a.ByHosts:
 		why.Heavy++
@@ -127,9 +127,13 @@ func (f *Finisher) takeStored(a *Attempt, o *entry.Outcome, err error) {
 	f.Counts.Stored++
 	a.outcome, a.settlement = o, o.Settlement(a.Tx.From, a.Tx.Nonce)
 	f.end(a, place)
-	if a.Claims.AreAllWrites(o.Outputs) {
+	switch {
+	case a.Claims.AreAllWrites(o.Outputs):
 		f.learnAgreed(a.result, effectsOf(o.Verdict, o.Outputs, a.Claims))
-	} else {
+	case a.prefetch != nil: // so it is pruned too
+		f.learnAgreed(a.result, effects{})
+	default:
+		f.prefetchAfter(a.result)
 		f.borrowFor(a.result, place.Position)
 	}
 }

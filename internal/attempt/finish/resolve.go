@@ -39,6 +39,7 @@ type ordered struct {
 
 	// Only the loop uses the rest.
 	held
+	prefetch       *prefetch
 	hasFetchedCode bool
 	wasForetelling bool // it has waited for forerunners to tell its inputs
 }
