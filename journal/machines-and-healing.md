@@ -93,7 +93,7 @@ After the healing delay, and 30 s at least, such a node is replaced like a dead 
 
 The count is only in the leader's memory, so a new leader begins it again. The scenario `broken-disk` covers this on real processes.
 
-**History nodes are still not healed.** A new one needs `checkpoints.secret`, which signs the proofs that bridges trust. To heal it, that secret would have to lie on every machine that may take the role, or with the sequencers. With a store of its own, the old node may also go only after another has read its whole copy, which takes hours. Pruning and proofs bear one dead node of three.
+**History nodes are still not healed.** A new one needs `checkpoints.secret`, which signs the proofs that bridges trust. To heal it, that secret would have to lie on every machine that may take the role, or with the sequencers. With a store of its own, the old node may also go only after another has read its whole copy, which takes hours. Pruning bears one dead node of three.
 
 **A restart without a dead node.** `--skip` is the operator's word, since a restart that passed over dead nodes by itself could take a quorum away. The plan counts the skipped nodes as absent when it warns that clients will notice.
 

@@ -46,6 +46,7 @@ func TestAGroupIsFullWhileHalfOfItsHostsLackRoom(t *testing.T) {
 	}
 	r := hosttest.New(t, 2, longRetention)
 	one, other, g := measure(t, r, first), measure(t, r, second), r.Operator.Member(first).Group
+	r.Rest()
 	expect := func(when string, want ...entry.Group) {
 		t.Helper()
 		time.Sleep(7 * time.Second)
@@ -76,12 +77,13 @@ func TestAGroupWhoseDisksAreFullGivesACopy(t *testing.T) {
 		return
 	}
 	r := hosttest.New(t, 2, 4)
-	r.Run(200)
 	for _, disk := range []*measuredDisk{measure(t, r, first), measure(t, r, second)} {
 		defer disk.leave(diskBytes)
 		disk.leave(withinFloor)
 	}
 	r.Stop(third)
+	r.Run(200) // these stay in memory
+	r.Rest()
 	r.Until("the hosts can't save", func() bool { return r.Env(first).NotReady() != "" && r.Env(second).NotReady() != "" })
 	r.SetFS(third, vfs.NewMem())
 	r.StartHost(third)
