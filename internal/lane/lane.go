@@ -152,6 +152,8 @@ func (l dividing) Propose(d *protocol.Division) { l.finisher.Propose(d) }
 
 func (l dividing) HasForerunners() bool { return l.finisher.HasForerunners() }
 
+func (l dividing) Lost() detector.Loss { return l.env.Server.Report().Lost }
+
 func (l dividing) Send(lane string, census *protocol.Census) {
 	if m := l.env.Network.Member(lane); m != nil {
 		protocol.ReportCensus.Notify(m.Peer, census)

@@ -24,6 +24,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/loop"
 	"weft.dev/weft/internal/platform/process"
 	"weft.dev/weft/internal/platform/workers"
@@ -173,6 +174,8 @@ func start(ctx context.Context, l *load) *stage {
 func (s *stage) Loops() []protocol.LoopReport { return s.node.Loops() }
 
 func (s *stage) HasForerunners() bool { return s.finisher.HasForerunners() }
+
+func (s *stage) Lost() detector.Loss { return 0 }
 
 func (s *stage) Propose(d *protocol.Division) { s.finisher.Propose(d) }
 

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/lane/serial"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -69,6 +70,14 @@ func (l *lane) flushFinisher() time.Duration {
 func (l *lane) Loops() []protocol.LoopReport { return l.joined.Loops() }
 
 func (l *lane) HasForerunners() bool { return l.finisher.HasForerunners() }
+
+// Lost has each lane lose much of its time now and then, by its own word.
+func (l *lane) Lost() detector.Loss {
+	if turn := l.w.now / (700 * ms); entry.Mix(uint64(entry.NodeIDOf(l.name)), uint64(turn))%32 == 0 {
+		return 50
+	}
+	return 0
+}
 
 func (l *lane) Propose(d *protocol.Division) {
 	if d.IsMoving() {

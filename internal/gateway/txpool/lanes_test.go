@@ -169,3 +169,32 @@ func TestALightCallFollowsItsSendersNonceBeforeToAnotherLane(t *testing.T) {
 		t.Errorf("the first nonce's lane has finished %d", away.Counts.Finished-before)
 	}
 }
+
+// Its stops are too short for the sequencers to find it slow.
+func TestALaneThatLosesAThirdOfItsTimeLosesItsShareForGood(t *testing.T) {
+	for _, name := range []string{"lane", "lane-1"} {
+		t.Run(name, func(t *testing.T) {
+			n := startSharing(t)
+			l := n.laneNamed(name)
+			limp := func(d time.Duration) {
+				for end := n.now + d; n.now < end; n.step() {
+					l.paused = n.now%(42*ms) < 17*ms
+				}
+				l.paused = false
+			}
+			limp(2 * time.Second)
+			offers, division := l.Counts.Offers, n.apply(&protocol.SubmitRequest{})[0].Division
+			n.pass(2 * time.Second)
+			if limp(time.Second); l.Counts.Offers != offers {
+				t.Errorf("it has had %d more offers", l.Counts.Offers-offers)
+			}
+			if later := n.apply(&protocol.SubmitRequest{})[0].Division; later.Version != division.Version {
+				t.Errorf("the division has gone from %+v to %+v", division, later)
+			}
+			for _, stop := range n.stops {
+				_, longest := stop()
+				atMost(n.network, "the longest wait", longest, 300*ms)
+			}
+		})
+	}
+}

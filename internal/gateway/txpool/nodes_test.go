@@ -627,6 +627,8 @@ func (l *lane) Loops() []protocol.LoopReport { return l.loops.Loops() }
 
 func (l *lane) HasForerunners() bool { return l.finisher.HasForerunners() }
 
+func (l *lane) Lost() detector.Loss { return l.meter.Lost() }
+
 func (l *lane) Propose(d *protocol.Division) { l.finisher.Propose(d) }
 
 func (l *lane) Send(name string, census *protocol.Census) {

@@ -6,6 +6,7 @@
 //
 //  1. Each lane node notes its offers in a Tally. Its Member sends those to the named lane, as a census.
 //  2. The named lane's Member finds which families meet (families.go), and proposes shares by their load (plan.go).
+//     It gives none to a node whose machine loses far more of its time than another's.
 //  3. The sequencers name the division, and take the shares from a node that is dead, slow or shunned. Gateways route by it.
 //
 // A family moves in two steps, or two seats would void each other's attempts. First it is marked as moving: gateways keep its
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/step"
 )
 
@@ -33,6 +35,8 @@ type World interface {
 	Propose(*protocol.Division)
 	// HasForerunners reports whether an entry gets its inputs from other nodes' entries without their settlements.
 	HasForerunners() bool
+	// Lost is the node's own, by its detector.Meter.
+	Lost() detector.Loss
 }
 
 // A Config describes one lane node.
@@ -91,7 +95,7 @@ func (m *Member) Flush(named protocol.Lane, d *protocol.Division) time.Duration 
 		return m.sentAt + every
 	}
 	census := m.config.Tally.take()
-	census.Lane, census.Loops, m.sentAt = self, m.world.Loops(), now
+	census.Lane, census.Lost, census.Loops, m.sentAt = self, uint8(m.world.Lost()), m.world.Loops(), now
 	if m.planner == nil {
 		m.world.Send(named.Node, census)
 		return now + every

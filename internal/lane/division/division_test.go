@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 	"weft.dev/weft/internal/platform/step"
 	"weft.dev/weft/lab/known"
 )
@@ -33,6 +34,7 @@ type testNode struct {
 	tally Tally
 	loops []protocol.LoopReport
 	loose map[byte]bool
+	lost  detector.Loss
 }
 
 func start(nodes, loops int) *network {
@@ -56,6 +58,8 @@ func (d *testNode) Loops() []protocol.LoopReport {
 func (d *testNode) Send(_ string, census *protocol.Census) { d.n.nodes[0].Hear(census) }
 
 func (d *testNode) HasForerunners() bool { return !d.n.lacksForerunners }
+
+func (d *testNode) Lost() detector.Loss { return d.lost }
 
 func (d *testNode) Propose(proposed *protocol.Division) {
 	if proposed.IsMoving() {
@@ -345,5 +349,19 @@ func TestAStrainedSeatUndoesItsTiesUnlessTheLanesThenCarryLess(t *testing.T) {
 		if isMostlyApart := apart > plans/2; apart == 0 || isMostlyApart == carriesLess || n.moves > 8 {
 			t.Errorf("carrying less is %v: they were apart in %d plans, and moved %d times", carriesLess, apart, n.moves)
 		}
+	}
+}
+
+func TestCallsDoNotGoRoundAmongMachinesThatLoseTimeOnlyWhileTheyHaveThem(t *testing.T) {
+	n := start(3, 1)
+	n.run(int(lossLasts/planEvery), func(int) {
+		n.call(0, 1, 1)
+		for _, d := range n.nodes {
+			d.lost = 0
+		}
+		n.nodeOf(1).lost = 40
+	})
+	if n.moves != len(n.nodes)-1 {
+		t.Errorf("they have moved %d times", n.moves)
 	}
 }

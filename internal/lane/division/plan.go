@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/detector"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	longestMove = 200 * time.Millisecond
 	// A node is given no further share if it has sent no census for silentAfter.
 	silentAfter = 3 * planEvery
+	// A machine may lose time only while it has work. So the loss for which a node is left counts for lossLasts.
+	lossLasts = 30 * time.Second
 	// One node takes all calls once forerunners have been away for gatherAfter, if any contract is loose.
 	gatherAfter = 2 * planEvery
 )
@@ -46,6 +49,16 @@ type node struct {
 	loops   [protocol.MostLoops]loop
 	count   int // of those
 	offers  streak
+
+	lost, leftFor detector.Loss // now, and when that was last far above another node's
+	leftUntil     time.Duration
+}
+
+func (n *node) loss(now time.Duration) detector.Loss {
+	if now < n.leftUntil {
+		return max(n.lost, n.leftFor)
+	}
+	return n.lost
 }
 
 type loop struct {
@@ -82,6 +95,7 @@ func (p *planner) hear(census *protocol.Census, now time.Duration) {
 		p.nodes[census.Lane] = n
 	}
 	n.heardAt, n.count = now, min(len(census.Loops), protocol.MostLoops)
+	n.lost = detector.Loss(census.Lost)
 	n.offers.sum += len(census.Calls)
 	for i, report := range census.Loops[:n.count] {
 		n.loops[i].LoopReport = report
@@ -172,7 +186,7 @@ func (p *planner) plan(d *protocol.Division, now time.Duration) []protocol.LaneS
 	if len(p.families.loose) > 0 && now-p.forerunnersAt >= gatherAfter {
 		p.gather(clans)
 	} else {
-		p.relieve(nodes, clans)
+		p.relieve(p.leaveLossy(nodes, clans, now), clans)
 	}
 	for _, whole := range nodes {
 		n := p.nodes[whole.seat.Node]
@@ -230,6 +244,32 @@ func (p *planner) gather(clans []*clan) {
 	}
 }
 
+// leaveLossy takes all clans from the nodes that lose far more of their time than another, and returns the rest.
+func (p *planner) leaveLossy(nodes []place, clans []*clan, now time.Duration) (well []place) {
+	least := detector.Loss(100)
+	for _, n := range p.nodes {
+		least = min(least, n.loss(now))
+	}
+	var lossy []string
+	for _, whole := range nodes {
+		n := p.nodes[whole.seat.Node]
+		if n.lost.FarAbove(least) {
+			n.leftFor, n.leftUntil = n.loss(now), now+lossLasts
+		}
+		if n.loss(now).FarAbove(least) {
+			lossy = append(lossy, whole.seat.Node)
+		} else {
+			well = append(well, whole)
+		}
+	}
+	for _, c := range clans {
+		if slices.Contains(lossy, c.home().Node) {
+			c.seat(idlest(weigh(well, clans)).seat)
+		}
+	}
+	return well
+}
+
 // A place is a seat, or a whole node. Clans that come to a node begin in its first loop.
 type place struct {
 	seat                   protocol.Seat
@@ -241,16 +281,22 @@ func (at *place) has(c *clan) bool {
 	return c.home() == at.seat || at.isWholeNode && c.home().Node == at.seat.Node
 }
 
-// relieve moves clans from the places that are pressed to whichever has least to do.
-func (p *planner) relieve(places []place, clans []*clan) {
+// weigh brings the places' loads up to date, and returns them.
+func weigh(places []place, clans []*clan) []place {
 	for i := range places {
+		places[i].load = 0
 		for _, c := range clans {
 			if places[i].has(c) {
 				places[i].load += c.load
 			}
 		}
 	}
-	for i := range places {
+	return places
+}
+
+// relieve moves clans from the places that are pressed to whichever has least to do.
+func (p *planner) relieve(places []place, clans []*clan) {
+	for i := range weigh(places, clans) {
 		from := &places[i]
 		for _, c := range clans {
 			to := idlest(places)

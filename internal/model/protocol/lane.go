@@ -261,6 +261,7 @@ func (d *Division) IsMoving() bool {
 // A Census is what one lane node has been offered since its last.
 type Census struct {
 	Lane  string
+	Lost  uint8 // a detector.Loss
 	Loops []LoopReport
 	Calls []Call
 	// Keys has the keys of those calls, one call's after another. See package division.

@@ -2106,9 +2106,10 @@ func (z *Call) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Census) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Lane)
+	o = msgp.AppendUint8(o, z.Lost)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loops)))
 	for za0001 := range z.Loops {
 		// array header, size 3
@@ -2144,13 +2145,18 @@ func (z *Census) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Lane, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	z.Lost, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
 		return
 	}
 	var zb0002 uint32
@@ -2251,7 +2257,7 @@ func (z *Census) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Census) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.ArrayHeaderSize + (len(z.Loops) * (25 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Lane) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Loops) * (25 + msgp.Int32Size + msgp.Uint64Size + msgp.Int32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Calls {
 		s += z.Calls[za0002].Msgsize()
 	}
