@@ -22,7 +22,7 @@ func TestSeeds(t *testing.T) {
 		"gateway has an outcome from a bystander", "gateway bypasses the lane", "two lanes are at work at once",
 		"pool misses a block", "pool retries a void attempt", "pool offers a transaction", "pool adopts an orphan", "pool times out",
 		"lane proposes a move", "lane node that is not named has a share",
-		"lane node finishes a transaction", "pool skips the lane", "lane finishes a transaction in another loop", "lane waits for a write", "pool has a steady call void", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
+		"lane node finishes a transaction", "pool skips the lane", "pool submits ahead of a nonce", "pool submits too soon", "lane sends an attempt past a guess", "lane finishes a transaction in another loop", "lane waits for a write", "pool has a steady call void", "lane goes ahead on a guess", "lane walks its chain", "lane runs an attempt again",
 		"lane runs a transaction ahead", "lane keeps a run that was made ahead",
 		"lane sets a transaction aside", "lane holds for a transaction", "lane misses a block", "lane retries a void attempt",
 		"finisher repairs a run", "finisher has an input from the leader", "finisher asks the hosts", "finisher times out",
