@@ -73,7 +73,7 @@ func (l *lane) HasForerunners() bool { return l.finisher.HasForerunners() }
 
 // Lost has each lane lose much of its time now and then, by its own word.
 func (l *lane) Lost() detector.Loss {
-	if turn := l.w.now / (700 * ms); entry.Mix(uint64(entry.NodeIDOf(l.name)), uint64(turn))%32 == 0 {
+	if turn := l.w.now / (700 * ms); entry.Mix(l.cache.Seed+uint64(entry.NodeIDOf(l.name)), uint64(turn))>>60 == 0 {
 		return 50
 	}
 	return 0
