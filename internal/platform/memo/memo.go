@@ -76,7 +76,7 @@ func (m *Memo) Save(value any) error {
 	}
 	line, err := json.Marshal(memoContent{m.dir, m.boot, m.mounts, value})
 	if err == nil {
-		_, err = m.file.WriteAt(fmt.Appendf(nil, "%s\n%s", line, note.Checksum(line)), 0)
+		err = overwrite(m.file, fmt.Appendf(nil, "%s\n%s", line, note.Checksum(line)))
 	}
 	if err != nil && m.file.Truncate(0) != nil {
 		return errors.Join(errors.New("can't keep or drop the memo in this machine's memory"), err)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"weft.dev/weft/internal/platform/certs"
 )
@@ -94,4 +95,20 @@ func sweepMemos(own string) {
 func (c *memoContent) isOfGoneNetwork() bool {
 	_, err := os.Stat(filepath.Dir(c.Dir))
 	return errors.Is(err, fs.ErrNotExist) && (c.Mounts == "" || c.Mounts == ownMounts())
+}
+
+// overwrite writes at the start of a file in memory, which waits for nothing. So it does not tell the runtime of its system call.
+// That would wake the monitor thread for each page that a quiet host gets, which then looks every 20 µs until the page is done.
+func overwrite(file *os.File, data []byte) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var written uintptr
+	if err = raw.Control(func(fd uintptr) {
+		written, _, _ = syscall.RawSyscall6(syscall.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), 0, 0, 0)
+	}); err == nil && written != uintptr(len(data)) {
+		_, err = file.WriteAt(data, 0) // which tries again, and says why it fails
+	}
+	return err
 }
