@@ -53,6 +53,28 @@ On separate machines, 1,200 hosts took 17.5 cores at 15,000 tx/s and 27 at 45,00
 So the gain is an eighth, and quiet hosts are still far from their floor. In a trace, half of a spare host's switches were the monitor thread's, which each timer and each write of the boot memo wakes.
 Witnesses are most of what is left, at about 0.7 requests a transaction. They can't be gathered: a gateway asks a quiet host less often than a transaction may wait.
 
+## The memo, and larger slices
+On 400 groups at 35,000 tx/s, fifteen of the quieter hosts had 110 to 400 entries a second. Each asked for 5 to 25 pages a second, and most sent 10 to 35 messages of outcomes. Runs took a third of their CPU, and system calls a sixth.
+
+- **The boot memo's write was the one ordinary system call for each page,** so it woke the monitor thread, which then looked every 20 µs until the page was done. It is now a raw call, as the sockets' are.
+- **Slices of 6 million gas made such a group's replicas share its runs.** So all three told, and all three fetched at the quicker pace. Slices are now 18 million.
+
+One run each, on 20 shared cores: 32 groups in one zone, and 5,000 tx/s. Each figure is the median host's, in a second.
+
+| | The first host: switches; CPU, ms | The others: switches; CPU, ms; pages; messages of outcomes | All hosts' µs a transaction |
+|---|---|---|---|
+| `steady`, 300 entries a second in each group | 724; 48 | 212; 15.8; 7.3; 2.4 | 652 |
+| With the memo's raw write | 602; 41 | 145; 13.5; 7.1; 2.5 | 588 |
+| And larger slices | 588; 42 | 121; 11.7; 4.9; 0 | 544 |
+| `peak`, 70 in the median group | 242; 19 | 91; 7.7; 2.5; 0.3 | 516 |
+| With the memo's raw write | 208; 18 | 62; 6.3; 2.5; 0.6 | 513 |
+| And larger slices | 193; 16 | 61; 6.5; 2.3; 0 | 490 |
+
+So a host that stands by wakes a third to two fifths less often, and the first host a fifth. **Most wake-ups remain.** The first host's are mostly witnesses, here up to 250 a second. The probe of [its relay](slow-relays.md), which all rows have, adds a question a second.
+
+Not tried: longer rests, since a witness would more often wait for a page; and merging the four questions that each host asks every second.
+A relay took 1.2 cores for 400 hosts at 35,000 tx/s, of which a sixth was compression. Even in proportion that is 3.4 at 100,000, so we left it. That rate was not run.
+
 ## Memory once idle
 
 In MiB; the median host, and the largest. Of each figure 36 is the binary, which all processes share.

@@ -7,7 +7,7 @@ When it fell behind it gave up its role, or the others ran the entries too. So a
 ## The design
 Every replica follows the log, and has each entry with its settlement. Package `host/sharing` says who runs what.
 
-- **Shares follow from the log.** A block's entries of the group are cut into slices of 6 million gas, which go to the replicas in turn. So a busy group divides evenly, and one with under 60 million gas a second has one runner and few messages. Nothing is measured or agreed.
+- **Shares follow from the log.** A block's entries of the group are cut into slices of 6 million gas, which go to the replicas in turn. So a busy group divides evenly, and one with under 60 million gas a second has one runner and few messages. Nothing is measured or agreed. (Slices have [since tripled](quiet-hosts.md#the-memo-and-larger-slices).)
 - **A told outcome only makes a run cheap.** It travels as a forerunner's does. The task takes its usual way to a core, where `Executor.Adopt` unpacks the outcome on the replica's own entry and inputs, and works out the digest. Unless that is the agreed settlement's, the EVM runs.
   So the record, the payer, the keys and their groups are never the teller's, and the rule of two runs needs no new code.
 - **A chain pays no round trip.** Each link has its inputs in its settlement, so outcomes are taken in any order.

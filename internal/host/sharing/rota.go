@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// SliceGas is what some fifty payments claim. A group with less in each block has one runner, and so few messages.
-	SliceGas = 6_000_000
+	// SliceGas is what some 150 payments claim. A group with less in each block has one runner, and so few messages.
+	SliceGas = 18_000_000
 
 	// Once in so many blocks, each replica but the usual one begins the blocks of one turn. So each is known to be able, and has the code at hand.
 	cycleBlocks = 300 * uint64(entry.BlocksPerSecond)
