@@ -27,6 +27,13 @@ Package `relaychoice` judges a relay by its work. Its *cost* is a probe's round 
 |---|---|---|---|---|---|
 | 380 ms in every 400 | Before | 45 | | 94 | 62 |
 | | After | 1 | 68 | 47 | 58 |
+| Again, with a quieter machine | Before | 7 | | 35 | 40 |
+| | After, with the next change | 0 | 67 | 31 | 38 |
+
+The 64 or so hosts of those relays moved about once each. The one that still left the log had stood still for 4 s after its move. By reading, either its open request stayed at the slow relay, or the next relay no longer had a settlement in memory.
+A move now ends that request and looks those settlements up. That has no test of its own.
+
+At this load a relay that is frozen for 30 ms in every 60 keeps up, and no host left the log with either build, on four cores. The effect on the rate at 400 groups is not measured here.
 
 ## Wrong guesses
 - **The first test passed without the change.** Its host had a reader, whose hedged requests already found the other relay each second. So the old way failed only for hosts that nobody asks, which are most.

@@ -100,7 +100,18 @@ Nothing needs the brake there: a host's backlog is bounded, the rest waits at th
 
 - On the scripted network, with two replicas that run 500 of 800 entries a second, the group carried 500. Now it carries all, and no call is held. `TestTwoSlowReplicasHoldWorkBack` demanded the old way; its bounds now apply to three slow replicas.
 - While the fastest keeps up, only it is asked. That takes a busy group's questions from 30 a second for each shard to 10.
-- **The price:** if that replica dies, the group waits until another has caught up. This was not timed, and nor was the change on real processes.
+- **The price:** if that replica dies, the group waits until another has caught up. That was not timed.
+
+`hot-pool` at 9,000 tx/s for 15 s on 20 shared cores, with hosts of the token's group frozen for 97 ms of every 100, for 12 s. One run each, and every receipt right. "Before" is `133483e2`, so other changes lie between.
+
+| Frozen | Build | Held back | p50; p99, ms | `eth_call`: p99 | Others: p99; their worst second's |
+|---|---|---|---|---|---|
+| Two | Before | 32,412 | 52; 3,445 | 1,055 | |
+| | After | 0 | 22; 119 | 336 | |
+| All three | Before | 40,599 | 5,119; 11,087 | 3,056 | 94; 178 |
+| | After | 41,767 | 5,097; 10,458 | 1,976 | 81; **6,546** |
+
+So the brake still comes on when it must. In both of those runs a few of the others waited for 7 s, and more of them afterwards. We did not trace that; first transactions may be held.
 
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
