@@ -62,7 +62,7 @@ func (p *Pipeline) forwards(ctx context.Context, c *call) bool {
 func (c *call) take(reply *protocol.ForwardReply) bool {
 	switch c.result = (txpool.Result{Tx: c.Tx, Saved: reply.Saved}); {
 	case reply.Refusal != nil:
-		c.err = reply.Refusal
+		c.err = reply.Refusal.Refusal()
 	case reply.Outcome == nil:
 		c.err = context.DeadlineExceeded
 	default: // the other gateway has checked the signature, and the hash covers that
@@ -89,7 +89,7 @@ func (p *Pipeline) serveForwarded(ctx context.Context, request *protocol.Forward
 	c, err := p.newCall(request.Raw, func(result txpool.Result, err error) {
 		switch refusal, isRefused := errors.AsType[*protocol.Refusal](err); {
 		case isRefused:
-			reply(&protocol.ForwardReply{Refusal: refusal}, nil)
+			reply(&protocol.ForwardReply{Refusal: refusal.Told()}, nil)
 		case errors.Is(err, context.DeadlineExceeded):
 			reply(&protocol.ForwardReply{Saved: result.Saved}, nil)
 		case err != nil:

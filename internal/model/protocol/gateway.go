@@ -138,7 +138,7 @@ type Original struct {
 	Outcome *entry.Outcome // final, and as much of it as a receipt needs
 }
 
-//msgp:tuple ForwardRequest ForwardReply CoreWaitReply
+//msgp:tuple ForwardRequest ForwardReply ToldRefusal CoreWaitReply
 
 var (
 	// Forward has another gateway take a client's send. After an error the transaction may yet run.
@@ -162,8 +162,25 @@ type ForwardReply struct {
 	Place   entry.Place
 	Outcome *entry.Outcome // final, and as much of it as a receipt needs
 	IsNew   bool           // it had not run when the request came
-	Refusal *Refusal
+	Refusal *ToldRefusal
 	Saved   bool // only if the Patience has run out
+}
+
+// A ToldRefusal is as much of a Refusal as its client is told.
+type ToldRefusal struct {
+	Message                   string
+	Next                      uint64
+	Gap, Retry, Used, Expired bool
+}
+
+// Told leaves out what only the refusing gateway's quota needs.
+func (r *Refusal) Told() *ToldRefusal {
+	return &ToldRefusal{Message: r.Message, Next: r.Next, Gap: r.Gap, Retry: r.Retry, Used: r.Used, Expired: r.Expired}
+}
+
+// Refusal undoes Told.
+func (r *ToldRefusal) Refusal() *Refusal {
+	return &Refusal{Message: r.Message, Next: r.Next, Gap: r.Gap, Retry: r.Retry, Used: r.Used, Expired: r.Expired}
 }
 
 // A CoreWaitReply says how long a gateway's new transactions have lately waited for a core.

@@ -7443,7 +7443,7 @@ func (z *ForwardReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Refusal = nil
 	} else {
 		if z.Refusal == nil {
-			z.Refusal = new(Refusal)
+			z.Refusal = new(ToldRefusal)
 		}
 		bts, err = z.Refusal.UnmarshalMsg(bts)
 		if err != nil {
@@ -25624,6 +25624,72 @@ func (z *TimelineReply) Msgsize() (s int) {
 	} else {
 		s += z.Wait.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ToldRefusal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.Message)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendBool(o, z.Gap)
+	o = msgp.AppendBool(o, z.Retry)
+	o = msgp.AppendBool(o, z.Used)
+	o = msgp.AppendBool(o, z.Expired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ToldRefusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Message, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Message")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	z.Gap, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gap")
+		return
+	}
+	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retry")
+		return
+	}
+	z.Used, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	z.Expired, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Expired")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ToldRefusal) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Message) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
