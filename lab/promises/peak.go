@@ -68,6 +68,26 @@ func starved(period time.Duration) mishap {
 	}}
 }
 
+var halved = mishap{what: "stopped for 15 ms in every 30", silent: true, do: func(s *stage, names []string, d time.Duration) {
+	for _, p := range s.do(launch.Status, names...) {
+		defer testnet.Freeze(p.PID, 15*time.Millisecond, 30*time.Millisecond)()
+	}
+	s.wait(d)
+}}
+
+// halvedLeader has stops that are too short to count as freezes.
+func halvedLeader(s *stage) {
+	victim := s.leader()[0]
+	together(
+		func() { s.strike(minor(victim), halved, 10) },
+		func() {
+			s.wait(anyBound)
+			s.record.note("L1", s.leader()[0] != victim, "%s leads, though it is %s", victim, halved.what)
+		},
+	)
+	s.rest(2)
+}
+
 var slowSyncs = mishap{what: "syncs take 400 ms", silent: true, do: func(s *stage, names []string, d time.Duration) {
 	s.board.Set(names, func(c *fault.Condition) { c.SyncsTake = 400 * time.Millisecond })
 	s.wait(d)
