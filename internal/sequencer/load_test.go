@@ -67,9 +67,11 @@ func BenchmarkOpenLoad(b *testing.B) {
 	running.Wait()
 	after := usageOf(processes)
 	var waits []time.Duration
+	turnedDown := 0
 	for _, f := range finishers {
-		waits = append(waits, f.waits...)
+		waits, turnedDown = append(waits, f.waits...), turnedDown+f.turnedDown
 	}
+	b.ReportMetric(float64(turnedDown), "turned-down")
 	slices.Sort(waits)
 	for name, part := range map[string]float64{"p50-ms": 0.5, "p90-ms": 0.9, "p99-ms": 0.99} {
 		b.ReportMetric(waits[int(part*float64(len(waits)))].Seconds()*1000, name)
@@ -135,6 +137,7 @@ type pacedFinisher struct {
 	network *peers.Network
 
 	next, inFlight    int
+	turnedDown        int
 	sentAt, roundTrip time.Duration
 	head              entry.Position
 	settled           []entry.Settlement
@@ -173,6 +176,8 @@ func (f *pacedFinisher) run(began, lasts time.Duration) {
 				for i, a := range reply.Admissions {
 					if sent := &request.Submissions[i].Attempt; a.Status == protocol.Placed {
 						f.settled = append(f.settled, entry.Settlement{Position: a.Place.Position, Sender: sent.Sender, Nonce: sent.Nonce, Verdict: entry.Committed})
+					} else if a.Status == protocol.BlockFull { // after a stall
+						f.turnedDown++
 					} else {
 						f.b.Errorf("an attempt got the status %d", a.Status)
 					}
