@@ -32,6 +32,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The archive in segments](archive-in-segments.md), and parts that are not decoded; [a relay, when hundreds catch up](catching-up.md).
 - [The record's format, and a pipelined applier](log-format-and-applier.md): a prototype for 100,000 tx/s.
 - [The log's format and pipeline, as built](log-pipeline.md): three times the sequencers' rate, and records of under half the size.
+- [The time of ordering, and the cost of wake-ups](the-time-of-ordering.md): no step is large, and fewer hops gained nothing.
 - [The sequencers and history, with slack at 100,000 tx/s](sequencers-at-100000.md): rules that read less, a short tail (left out), and a zone that returns.
 
 ## Execution and state
@@ -133,6 +134,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Where the console's figures come from](console.md)
 - [Health means progress](health.md)
 - [A machine that keeps freezing](a-machine-that-freezes.md) loses the lead, or the lane.
+- [A leader that loses its time in short stops](a-leader-that-loses-time.md) hands over too.
 - [One table of health](one-table-of-health.md), and replacing a leader or a lane that is slow.
 - [A hang of `forge script`](a-hang-of-forge-script.md)
 
