@@ -54,10 +54,10 @@ An execution trace showed two such stalls in the rules, both while the load or t
 | [A sender writes its own frames](patches/writes-by-the-sender.patch), with no hop to a worker or the flusher | No gain: see below |
 
 ## Wake-ups in all roles
-In profiles from separate machines at 35,000 tx/s, Go's scheduler had 5 to 12% of a role's CPU, writes to sockets 2 to 7%, reads 2 to 4%, and marking by the collector 0.4 to 4%.
+In profiles from separate machines at 35,000 tx/s, Go's scheduler had 4 to 12% of a busy role's CPU, writes to sockets 2 to 7%, reads 2 to 4%, and marking by the collector 0.4 to 4%.
 We had guessed that hops between goroutines cause the futex calls. But in a gateway, a lane and a forerunner, over two thirds of that time is the runtime's own, as a thread parks or stops spinning.
 
-This is `hot-pool` at 6,000 tx/s, with three gateways, four groups and 8 Ps a process, in two rounds. The machine was most crowded in the first column's first run and the one after it, and crowding makes batches larger and wake-ups fewer.
+This is `hot-pool` at 6,000 tx/s, with three gateways, four groups and 8 Ps a process, in two rounds. The machine seemed most crowded in the first two columns' first runs, and crowding makes batches larger and wake-ups fewer.
 
 | All nodes | Unchanged | Senders write on batched connections | On all | The monitor thread's timers may be 1 ms late |
 |---|---|---|---|---|
