@@ -22,6 +22,7 @@ The first gateway counts the call and checks the key. The other takes the send a
 - **The hash chooses,** so a resend as a rule meets its original, with no table.
 - **A send is taken back** if its peer fails, or has not said for half a second that it is well. The peer may still run it. So the first gateway then turns any refusal into "unknown", unless the nonce is used or the deadline has passed (P4).
 - **The first gateway still answers for it** when others ask about copies. Otherwise nobody would own up to a send that is between the two.
+- **A peer that has been paused** asks about refused copies before it takes a send, as it does for a client's own. The first form did not, so a send that had been taken back, and whose resend had been refused, ran when the peer woke. A second reader found that.
 
 ## Figures
 `peak` at 8,000 tx/s for 12 s (10 s in the last three rows), on 20 cores of a shared machine: three gateways, four groups, `--rtt 2ms`. The harm begins in the third second. Each row is one run, and every receipt was right.

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -56,3 +57,13 @@ func (p *Pipeline) Forwarded() int { return int(p.forwarder.Forwarded.Load()) }
 
 // WouldForward reports whether it would now pass on this one.
 func (p *Pipeline) WouldForward(raw []byte) bool { return p.forwarder.Wants(crypto.Keccak256Hash(raw)) }
+
+// Wake has the gateway find that it has just been paused for so long.
+func (p *Pipeline) Wake(after time.Duration) { p.pauses.Pulse(time.Now().Add(-after)) }
+
+// TakeForwarded is as if another gateway had passed it a send.
+func (p *Pipeline) TakeForwarded(ctx context.Context, raw []byte) (*protocol.ForwardReply, error) {
+	return rpc.Wait(ctx, func(done func(*protocol.ForwardReply, error)) {
+		p.serveForwarded(ctx, &protocol.ForwardRequest{Raw: raw}, done)
+	})
+}

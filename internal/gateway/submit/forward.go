@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/recall"
@@ -105,6 +106,7 @@ func (p *Pipeline) serveForwarded(ctx context.Context, request *protocol.Forward
 		return
 	}
 	c.Client, c.Key, c.Patience, c.RunBy, c.isAnothers = request.Client, request.Key, request.Patience, request.RunBy, true
+	c.Unread = p.pauses.Unread(time.Now()) // meanwhile it may have been taken back, and a resend refused
 	p.unlessRefusedElsewhere(ctx, c)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/big"
 	"reflect"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -180,5 +181,22 @@ func TestASendThatIsTakenBackRunsAndIsNeverRefused(t *testing.T) {
 	}
 	if got := taken.Load(); !reflect.DeepEqual(got, &want) {
 		t.Errorf("the other gateway got %+v", got)
+	}
+}
+
+func TestAForwardedSendThatLayThroughAPauseDoesNotRunAfterItsCopyWasRefused(t *testing.T) {
+	if clocktest.Run(t, TestAForwardedSendThatLayThroughAPauseDoesNotRunAfterItsCopyWasRefused) {
+		return
+	}
+	p, other, _ := startPair(t)
+	refused, wanted := call(addressIn(0), nil), call(addressIn(0), nil)
+	p.Refuse(crypto.Keccak256Hash(refused))
+	time.Sleep(time.Second)
+	other.Wake(3 * time.Second)
+	if reply, err := other.TakeForwarded(t.Context(), refused); err == nil || !strings.Contains(err.Error(), txpool.ErrRefusedElsewhere.Error()) {
+		t.Errorf("the one that was refused got %+v, %v", reply, err)
+	}
+	if reply, err := other.TakeForwarded(t.Context(), wanted); err != nil || reply.Outcome == nil {
+		t.Errorf("another got %+v, %v", reply, err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/forward"
 	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/jsonrpc/arrival"
 	"weft.dev/weft/internal/gateway/quota"
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
@@ -48,6 +49,7 @@ type Pipeline struct {
 	grown   chan struct{}
 
 	forwarder *forward.Forwarder
+	pauses    arrival.Pauses // for the sends that other gateways forward
 }
 
 // New starts a pipeline and the gateway's standby lane, which stop with the context. The meter may be nil.
@@ -94,6 +96,7 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 	protocol.Forward.HandleInline(env.Server, p.serveForwarded)
 	p.forwarder.Serve(env.Server, p.isWell)
 	go p.forwarder.Run(ctx)
+	go p.pauses.Watch(ctx)
 	protocol.Timeline.Handle(env.Server, p.stats.describeSteps)
 	env.OnHealth(p.stats.describe)
 	go p.adoptOrphans(ctx)
