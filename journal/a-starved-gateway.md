@@ -39,7 +39,12 @@ The first gateway counts the call and checks the key. The other takes the send a
 | | No forwarding, with `least-outstanding` | all | 24; 91 |
 
 The machine's other work varied, so the first two rows may differ for that alone. A wrong guess: that stops would show the failure. A gateway with cores to spare makes up for each at once.
-The 756 ms were the first two seconds of the harm; later seconds had 89 to 250. A balancer does better than forwarding, since it needs no half second, and spares the slow machine the sockets too. Neither was measured on separate machines.
+The 756 ms were the first two seconds of the harm; later seconds had 89 to 250. A balancer does better than forwarding, since it needs no half second, and spares the slow machine the sockets too.
+
+**On 400 groups** (`fbd92292`, one run up to 40,000 tx/s), the gateway that lost most time forwarded 37,162 of about 125,000 sends, and three others 6,948, 1,176 and 28. The other six forwarded none, and none was taken back.
+55,000 tx/s were then carried for 15 s. There was no run without forwarding on those machines, so its own gain there is unknown.
+
+The scenario `overload` of the promises breaks L5 on four cores, with forwarding and at `6679d5ed` alike. Beside other tests it broke L4 too; 0.2% of the sends had been forwarded.
 
 ## What it does not do
 - A forwarded transaction is at another gateway. So `txpool_content` and a lookup by hash don't show it at the first, rivals meet only as between gateways, and a sender's burst is spread.

@@ -29,7 +29,10 @@ Processes on 20 cores of a shared machine: `peak` at 4,000 tx/s for 10 s on two 
 | Before | 4.7; 3.5 | 8.0; 7.4 | 27; 24 | 59; 52 |
 | After | 3.3; 3.6 | 7.1; 7.5 | 15; 15 | 62; 64 |
 
-So the whole wait shows no gain there. Two pairs on four crowded cores were worse after than before (p99 of 278 and 1,641 ms against 234 and 1,522), but their noise was sixfold. Many quiet groups on separate machines were not measured.
+So the whole wait shows no gain there. Two pairs on four crowded cores were worse after than before (p99 of 278 and 1,641 ms against 234 and 1,522), but their noise was sixfold.
+
+**On 400 groups it has not been shown to help.** At `fbd92292` and 55,000 tx/s the phase had 12.9, 35 and 109 ms, on machines that lost far more time than before, and with other changes.
+At the best gateway 5% took over 32 ms up to 40,000 tx/s, and 3.2% had waited as long for a nonce. At the two worst it was 20% and 26%. So most of the tail is now the gateways' own machines, and nonces.
 
 ## What earlier nonces add
 The phase also has the wait for a sender's earlier nonce, which the step `nonce` now shows apart. On the scripted network, with six gateways, a log that takes 20 ms, and late arrivals with a long tail, steady calls waited so long in all:
