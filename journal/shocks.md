@@ -36,6 +36,9 @@ A frozen relay or host was not run. None of the misses has been mended.
 
 The drain is the worst. It goes at 24,500 tx/s, which fills the machine, so others wait as in an overload. The window of steady calls looks only at their own wait in the log. [Pacing](#pacing-a-backlogs-release) is the next thing to try, on that window.
 
+**The brake has no part in it.** In a later run, at 9,000 tx/s on 20 shared cores, it held back nothing, and others' p99 was 308 to 622 ms for the 8 s of the drain. The cores were 83% busy, and one steady call in ten waited 100 ms to be ordered, and 90 for its second run.
+So only a slower release can help. The patch for that no longer applies, and this is still open.
+
 ### On a crowded machine
 These are single runs with two groups, on 20 cores that a full CI run had first claim to. The ceiling was 8,600 tx/s when it was measured, and moved with the other work. p99 was often over 100 ms without any shock, so only large effects show.
 
