@@ -34,6 +34,21 @@ Two slow forerunners still show at p99, since a steady call needs its inputs fro
 | Finishers rank forerunners by speed | A stall lasts milliseconds, so a ranking is always out of date. Under `peak` nearly every request went to all three anyway |
 | Inputs from one forerunner and the finisher's own run | Both runs would rest on that one's earlier outputs |
 
+### On 400 groups
+One ladder of `peak` at `fbd92292`, on worse machines than before: the median one lost 15 to 22% of its time. So it compares with no earlier run. From order to outcome, outside the lane:
+
+| Offered | p50; p90; p99, ms | Stolen from the three forerunners |
+|---|---|---|
+| 20,000 | 9.7; 40; 118 | 28%, 32%, 62% |
+| 40,000 | 11.0; 50; 267 | 11%, 31%, 59% |
+| 55,000 | 10.0; 29; 126 | 8%, 11%, 51% |
+| 70,000, which was not carried | 15.5; 55; 174 | 13%, 23%, 57% |
+
+**So the aim of 3 ms is missed there.** Up to the second load, the three forerunners' mean lags were 2.6, 10 and 43 ms. The best of three had been 9 to 11 in an earlier run at 35,000 tx/s. Most gateways' machines were slow too.
+
+Between 56 and 71% of that lag was still a wait for the log. The forerunners had called `Tail` 420 to 1,080 times, as they do on leaving a stream, and one got a tenth more bytes than another. After 15 ms of silence they took the source for slow, though the stall may be their own or the leader's. Each time cost them trips, and the replies under way.
+**A stream of the leader is now left only after 150 ms.** That has not run on separate machines.
+
 ## What idle forerunners wait for
 We suspected the chain of swaps, hopping between goroutines. A throw-away patch noted each entry's times, and walked back through the writers that it had waited for.
 To imitate a hypervisor that is slow to wake an idle core, the forerunner ran under `chrt -b` beside a busy loop of low priority on each of its eight cores. `lab/forestage` at 75,000 tx/s then showed the same signs: a median lag of 10 to 14 ms, against 2.7 to 3.6 in most runs without, with under three cores in use.
@@ -47,7 +62,7 @@ To imitate a hypervisor that is slow to wake an idle core, the forerunner ran un
 | The loop has yet to look | 802 | 1,606 |
 
 **The chain does not hop:** one worker follows it. Four fifths of the time go to waiting for a thread to wake. The collector takes 2% of the CPU on the real machines, and the loop under a tenth of a core.
-On those, the wait for the log came on top, and we can't say how much it was. `weft_forerunner_log_wait_seconds_total` now tells.
+On those, the wait for the log came on top. `weft_forerunner_log_wait_seconds_total` now tells it.
 
 Two cures were tried under that imitation, and [neither is in](patches/forerunners-that-stay-awake.patch). Medians of the lag in ms, in alternating runs:
 

@@ -29,6 +29,8 @@ const (
 	retryPause  = 100 * time.Millisecond
 	// Only so many forerunners read the leader, so that its work does not grow with the network. A finisher asks no more than that.
 	leaderReaders = protocol.AskedForerunners
+	// A stream of the leader is left only after leaderPatience. A shorter silence is a quiet log, or a stall of either machine, and no other relay would help.
+	leaderPatience = 3 * entry.BlockInterval / 2
 	// A forerunner asks who leads once in askLeaderEvery. Until then the old leader gives it the log, as a follower.
 	askLeaderEvery = 250 * time.Millisecond
 )
@@ -117,9 +119,13 @@ func (f *forerunner) tail(ctx context.Context, cursor *ahead.Cursor) error {
 // nextPage uses a stream of the best relay for as long as that is prompt. Otherwise it asks them in turn, which also shows which of them is at fault.
 func (f *forerunner) nextPage(ctx context.Context, stream *logstream.Reader, after uint64, patience time.Duration) (*protocol.TailReply, error) {
 	sources := f.sources()
-	prompt, cancel := context.WithTimeout(ctx, patience)
+	source, streamPatience := peers.FirstHealthy(sources), patience
+	if source == f.env.Network.Leader() {
+		streamPatience = max(patience, leaderPatience)
+	}
+	prompt, cancel := context.WithTimeout(ctx, streamPatience)
 	defer cancel()
-	if page := stream.Next(prompt, peers.FirstHealthy(sources), after); page != nil {
+	if page := stream.Next(prompt, source, after); page != nil {
 		return page, nil
 	}
 	if prompt.Err() != nil { // the best has had most of its time

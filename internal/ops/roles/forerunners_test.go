@@ -195,16 +195,43 @@ func TestAForerunnerHasEachEntryAsSoonAsTheLinksAllow(t *testing.T) {
 	}
 }
 
-// meanLag returns seconds, or NaN if the forerunner has not been asked.
-func meanLag(t *testing.T, n cluster.Node) float64 {
+func TestAForerunnerKeepsItsStreamOfTheLeaderThroughShortSilences(t *testing.T) {
+	if clocktest.Run(t, TestAForerunnerKeepsItsStreamOfTheLeaderThroughShortSilences) {
+		return
+	}
+	c := rolestest.Start(t, cluster.Shape{Sequencers: 3, Gateways: 1, Forerunners: 2})
+	network := c.Dial(certs.Operator)
+	tails := func() string {
+		_, rest, _ := strings.Cut(metricsOf(t, network.Forerunners()[0].Node), `weft_wire_calls_total{method="Tail"} `)
+		count, _, _ := strings.Cut(rest, "\n")
+		return count
+	}
+	time.Sleep(2 * time.Second)
+	before := tails()
+	for nonce := range uint64(40) {
+		if payOnce(t, c, network, nonce); nonce%4 == 3 {
+			time.Sleep(60 * time.Millisecond)
+		}
+	}
+	if after := tails(); before == "" || after != before {
+		t.Errorf("the calls of Tail have gone from %q to %q", before, after)
+	}
+}
+
+func metricsOf(t *testing.T, n cluster.Node) string {
 	response, err := http.Get("http://" + n.Ops + "/metrics")
 	must(t, err)
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)
 	must(t, err)
+	return string(page)
+}
+
+// meanLag returns seconds, or NaN if the forerunner has not been asked.
+func meanLag(t *testing.T, n cluster.Node) float64 {
 	var sum, count float64
-	_, rest, _ := strings.Cut(string(page), "\nweft_forerunner_lag_seconds_sum ")
-	_, err = fmt.Sscanf(rest, "%g\nweft_forerunner_lag_seconds_count %g", &sum, &count)
+	_, rest, _ := strings.Cut(metricsOf(t, n), "\nweft_forerunner_lag_seconds_sum ")
+	_, err := fmt.Sscanf(rest, "%g\nweft_forerunner_lag_seconds_count %g", &sum, &count)
 	must(t, err)
 	t.Logf("%s: %.2f ms", n.Name, 1e3*sum/count)
 	return sum / count
