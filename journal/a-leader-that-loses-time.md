@@ -35,6 +35,8 @@ The third second has the hand-over. Real stolen time can't be had on one machine
 - Stops of under about 5 ms show only if the hypervisor reports them.
 - Stolen time grows with a machine's load, and a follower has about 85% of the leader's. So a follower seems a little better than it would be.
 - If all three lose much, the leader stays.
+- On crowded cores, sequencers that nobody harmed had losses of 8, 18 and 30%. So such a machine may see a needless hand-over, at most three in 30 s.
+- **`freezes` failed on four crowded cores,** at a load average of 100: the frozen leader kept the lead, and calls waited for up to 5.9 s. That is like [its earlier failures](a-machine-that-freezes.md#limits), but the meters were not logged, and the build before this change was not run there. It passed its one run on 20 cores. `halved` and `sick` passed their one run each on the four.
 
 ## Tests
 `TestOnlyALastingLossOfTimeCounts`, `TestALeaderThatLosesMuchOfItsTimeHandsOverOnlyToOneThatLosesFarLess`, `TestASlowLeadersHeirIsNotOneThatLosesMuchOfItsTime`, `TestTheLeadSeldomGoesRoundIfLeadingIsWhatLosesTime` and `TestAFollowerThatLosesHalfItsTimeIsLeft`. The scenario `halved` stops a real process.
