@@ -79,6 +79,10 @@ func expectJudgedByResults(t *testing.T, mark func(*store.Store, protocol.Proof)
 		path := b.Dir + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "group-0-") })]
 		s, err := store.Open(b.FS, path, store.Options{})
 		mustSucceed(t, err)
+		// A relay's proof names no log, and so would not be compared with history.
+		if early.Reached.Log = s.Reached().Log; early.Reached.Log == 0 {
+			t.Fatal("the snapshot names no log")
+		}
 		results, through, err := s.Results(0, 0, math.MaxInt)
 		mustSucceed(t, errors.Join(err, s.Close(), b.FS.RemoveAll(path)))
 		if isForked {
