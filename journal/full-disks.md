@@ -50,9 +50,12 @@ Real processes on four shared cores, with three hosts on tmpfs and a retention o
 | 24 MiB disks, 40 MB offered, stuck for 54 s | no command helped | `weft balance` ends in 8 s, all folders are deleted, `weft verify` finds no mismatch |
 | 200 MiB disks, filled to the last byte by another file, all hosts killed and started | not tried | the same, in 8 s |
 
+A group of 26 MiB in four contracts was split into parts of 15.6 and about 10 MiB. By addresses nothing would have moved, since all four were in the lower half.
+
 On 24 MiB the load outran the reserve of 2.4 MiB, so the group did go down. The scenario `full-disks` covers the refusals, and found that nodes built for the laboratory did not exit on a full disk as `weft run` does.
 
 ## Not done
+- A split does not count code, which no move frees. A group that is full of code can only go to larger disks.
 - Only tmpfs and the laboratory's disk were tried. A file system that can't reserve room has no ballast.
 - Dropping a moved range writes history first. On a small disk that can take a full group to its floor.
 - A balance moves ranges to the lightest groups that are not full, without asking how much room those have.
