@@ -33,7 +33,7 @@ A host that lacks room makes its snapshot without a sync. That is what a loss of
 A ballast alone, as CockroachDB has, fails here: Pebble's waiting flush takes the room within 200 ms. A snapshot in memory, of open files, needs no room at all, but also needs an open store, and opening writes a catalog.
 
 The first ballast was deleted for good. With disks filled to the last byte and all hosts restarted, two hosts then used that room to begin copying the third's snapshot, and their own snapshots failed. Now a host that lacks room begins no copy that can't fit, and the ballast is taken back after each use.
-A stuck host also logs five errors a second, to the same disk: about 4 KB/s, or the whole floor in 18 hours. The ballast is for that too.
+A stuck host also logs to the same disk, which [once took the floor in hours](bug-577-a-full-host-filled-its-disk-with-errors.md). The ballast is for that too.
 
 ## Planning by bytes
 Heartbeats carry each machine's free bytes, and a host's health has its store's size. A host goes only where it leaves its reserve free. Room that other hosts are about to leave does not count, since they go last. Zones come first, then disks that stay under 80%, then the count of hosts. A host within its reserve leaves even at the cost of its zone.

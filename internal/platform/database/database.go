@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/platform/format"
@@ -29,6 +30,7 @@ import (
 // Options returns options to be tuned further. damaged may be called from any goroutine.
 func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options {
 	slow := &brake{FS: orderedMarkers{disk}}
+	complaints := rate.Sometimes{Interval: time.Minute} // the log is as a rule on the same disk, which may be full
 	o := &pebble.Options{
 		FS:                 &blobGuard{FS: slow, log: logger{log}, damaged: damaged},
 		Logger:             logger{log},
@@ -54,7 +56,7 @@ func Options(disk vfs.FS, log *slog.Logger, damaged func(error)) *pebble.Options
 					fullAt.Store(new(time.Now()))
 				}
 				slow.on.Store(true)
-				log.Error("the database can't flush or compact", "error", err)
+				complaints.Do(func() { log.Error("the database can't flush or compact", "error", err.Error()) })
 			},
 		},
 	}

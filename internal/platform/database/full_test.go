@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -168,4 +169,28 @@ func TestTheDiskMayFillAnywhereInABlobFile(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The log is on the same disk as a rule, and would take the room that a snapshot needs.
+func TestADatabaseThatLacksRoomLogsLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		var logged bytes.Buffer
+		isFull.Store(true)
+		disk := fullFor(vfs.NewMem(), func(path string) bool { return isFull.Load() && strings.HasSuffix(path, ".sst") })
+		db, err := Open("db", compat.Store, Options(disk, slog.New(slog.NewTextHandler(&logged, nil)), func(error) {}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := db.Set([]byte("a"), nil, pebble.NoSync); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(5*time.Minute, func() { isFull.Store(false) })
+		if err := errors.Join(db.Flush(), db.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(logged.String(), syscall.ENOSPC.Error()) || logged.Len() > 2<<10 {
+			t.Errorf("in five minutes it logged %d bytes: %.300s", logged.Len(), &logged)
+		}
+	})
 }
