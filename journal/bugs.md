@@ -556,6 +556,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
 | [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
+| [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |
+| [578](bug-578-an-empty-number-ended-a-voucher.md) | `weft_sponsorSender` took an empty string for 0 gas, and ended the voucher | fixed |
 
 ## Earlier bugs
 

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/math"
 
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
@@ -46,7 +45,7 @@ func (t teams) Unsponsor(ctx context.Context, contract common.Address) (bool, er
 }
 
 // SponsorSender has the team pay for so much gas of a sender's transactions without a key, until a time in Unix seconds. No gas ends that.
-func (t teams) SponsorSender(ctx context.Context, sender common.Address, gas, until math.HexOrDecimal64) (bool, error) {
+func (t teams) SponsorSender(ctx context.Context, sender common.Address, gas, until Count) (bool, error) {
 	terms := &protocol.VoucherTerms{Sender: sender, Gas: int64(gas), Until: int64(until)}
 	return true, t.meter.Sponsor(ctx, t.network, identity.Of(ctx), protocol.Sponsorship{Voucher: terms})
 }

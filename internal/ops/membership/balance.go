@@ -100,7 +100,8 @@ func (e *Editor) balanceHosts(ctx context.Context, command string, by Measure, d
 		transfers = append(transfers, protocol.Transfer{Node: shift.Name, To: shift.To.Address})
 	}
 	if stuck := slices.DeleteFunc(slices.Clone(now.Roster.Nodes), func(n cluster.Node) bool { return n.Archive || !plan.LacksRoom(n) }); len(stuck) > 0 {
-		fmt.Fprintf(e.out, "No other machine has room for these hosts, whose disks are full: %s. Add one with \"weft machine add\".\n", namesOf(stuck))
+		fmt.Fprintf(e.out, "No other machine has room for these hosts, whose disks are full: %s. Add one with \"weft machine add\". "+
+			"It needs room for a whole store and its reserve, so a store that fills a disk by itself needs a larger disk.\n", namesOf(stuck))
 	} else if transfers == nil {
 		fmt.Fprintln(e.out, "No host would be better on another machine.")
 	}

@@ -3,6 +3,7 @@ package teamadmin_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -64,4 +65,22 @@ func TestATeamSponsorsItsContractAndIsCreditedForWhatOthersClear(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.refuses(wallet, sign(newSender(), 0, &contract, store(common.Hash{2}, 1)), "the anonymous client")
+}
+
+func TestAnEmptyNumberEndsNoVoucher(t *testing.T) {
+	if clocktest.Run(t, TestAnEmptyNumberEndsNoVoucher) {
+		return
+	}
+	n := start(t)
+	team, user, until := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "shop"})), common.Address{1}, time.Now().Unix()+3600
+	if err := team.Call(nil, "weft_sponsorSender", user, 100_000, until); err != nil {
+		t.Fatal(err)
+	}
+	if team.Call(nil, "weft_sponsorSender", user, "", until) == nil {
+		t.Error("an empty string was taken for gas")
+	}
+	var quota struct{ Senders []struct{ Gas int64 } }
+	if err := team.Call(&quota, "weft_quota"); err != nil || len(quota.Senders) != 1 || quota.Senders[0].Gas != 100_000 {
+		t.Errorf("the team's vouchers are %+v, %v", quota.Senders, err)
+	}
 }
