@@ -558,6 +558,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
 | [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |
 | [578](bug-578-an-empty-number-ended-a-voucher.md) | `weft_sponsorSender` took an empty string for 0 gas, and ended the voucher | fixed |
+| [579](bug-579-a-folder-that-was-given-away.md) | A replaced node's folder that had been linked to another node was deleted when that node stopped | fixed |
 
 ## Earlier bugs
 

@@ -40,7 +40,7 @@ Heartbeats carry each machine's free bytes, and a host's health has its store's 
 A split takes large contracts and ranges by their estimated bytes. A contract of over five eighths of the group stays, and the rest goes. A group under 16 MiB is still halved by addresses, since its size is mostly not yet on disk.
 
 ## Deleting folders
-The healer records each node that it removes. The leader names a folder to its machine only while every node of that set has said within five seconds that it is ready, and the verdict is not in the log. A verdict in the log would let a machine that returns after a month delete what has become the last copy. The folder's lock is taken first, since an operator may have given it to another node.
+The healer records each node that it removes. The leader names a folder to its machine only while every node of that set has said within five seconds that it is ready, and the verdict is not in the log. A verdict in the log would let a machine that returns after a month delete what has become the last copy. An operator may have given the folder to another node, so it stays if it is locked, or if [another node's path leads to it](bug-579-a-folder-that-was-given-away.md).
 
 ## Results
 Real processes on four shared cores, with three hosts on tmpfs and a retention of 20 s. One run each.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -31,5 +32,17 @@ func TestNoFolderIsDeletedThatIsInUseOrNotANodes(t *testing.T) {
 		if _, missing := os.Stat(folder.Dir); !isGone || err != nil || missing == nil {
 			t.Fatalf("deleting a free folder gave %v, %v", isGone, err)
 		}
+	}
+}
+
+func TestAFolderThatWasGivenToAnotherNodeStaysWhileThatIsDown(t *testing.T) {
+	l := &Launcher{config: Config{Dir: t.TempDir()}}
+	folder, link := ownership.Folder{FS: vfs.Default, Dir: NodeFolder(l.config.Dir, "host-0-0")}, NodeFolder(l.config.Dir, "host-0-9")
+	if err := errors.Join(folder.Make(), os.Symlink("host-0-0", link)); err != nil {
+		t.Fatal(err)
+	}
+	isGone, err := l.Delete("host-0-0")
+	if _, missing := os.Stat(link); isGone || err == nil || missing != nil {
+		t.Fatalf("deleting it gave %v, %v, and the other node's folder %v", isGone, err, missing)
 	}
 }

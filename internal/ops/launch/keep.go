@@ -85,7 +85,10 @@ func (l *Launcher) Delete(name string) (isGone bool, _ error) {
 	if isRunning {
 		return false, nil
 	}
-	// The operator may have given the folder to another node.
+	// The operator may have given the folder to another node, which holds its lock only while it runs.
+	if other := aliasOf(dir); other != "" {
+		return false, fmt.Errorf("the folder of %s stays, since %s leads to it too", name, other)
+	}
 	lock, err := ownership.Folder{FS: vfs.Default, Dir: dir}.Lock()
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
@@ -95,4 +98,20 @@ func (l *Launcher) Delete(name string) (isGone bool, _ error) {
 	defer lock.Close()
 	err = os.RemoveAll(dir)
 	return err == nil, err
+}
+
+// aliasOf returns another path beside a folder that leads to it, as a link or a mount does, or nothing.
+func aliasOf(dir string) string {
+	own, err := os.Stat(dir)
+	if err != nil {
+		return ""
+	}
+	beside, _ := os.ReadDir(filepath.Dir(dir))
+	for _, entry := range beside {
+		path := filepath.Join(filepath.Dir(dir), entry.Name())
+		if info, err := os.Stat(path); err == nil && path != dir && os.SameFile(own, info) {
+			return path
+		}
+	}
+	return ""
 }
