@@ -72,3 +72,17 @@ The manual had grown to 45,216 words by `wc -w`, and is now near 43,000. Most of
 
 Following a swap with the old architecture page alone failed in four places. The picture had no forerunners. Of the steps, only a check of signatures and the hosts' sharing led anywhere, and the rest had to be matched with a table at the page's end.
 The relay's part and the host's store were in neither. And the way ended at the hosts, without history. The page also sent every hot swap to the lane, though most skip it.
+
+A second newcomer followed the new page, with only the glossary, and read the longer files by their comments. Ten of the fifteen steps led straight to their code: eight of the quiet pool's nine, and two of the hot pool's six.
+The hot pool's steps 1, 4, 5 and 6 had no link, and the check of a digest in "Store" was in none of that step's files. All now have links. Six statements were wrong or incomplete:
+
+| The page said | The code |
+|---|---|
+| The gateway hands a request to one of its shards | It may forward the request to another gateway |
+| A host tells only what two machines have computed | It tells its replicas its own run at once, and they check that against the settlement |
+| Forerunners read from the leader | At most three do, and the linked file did not choose the source |
+| A heavy entry's second run is any other node's | Forerunners are asked too |
+| The lane submits its chain in order | Unrelated attempts pass one that waits for a witness |
+| A steady call that comes too soon is tried again | It goes to the lane if it is still over one nonce from its turn |
+
+The test of links finds a file that has gone, but not a sentence that has become false.
