@@ -94,6 +94,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Sponsoring one user](sponsoring-one-user.md), and wallets that batch their calls.
 - [Merging the gateway](merging-the-gateway.md): what shards and inboxes would have broken, and how a waiting transaction is replaced.
 - [Why a backlog fed itself](overload.md): resends, credit, and two windows that we had not seen.
+- [Senders that change nodes](senders-that-change-nodes.md): a trip to the log for each nonce, ties between families, late witnesses, and lanes that lose time.
 - [Draining a pause](early-nonces.md): early nonces, and flows for what comes late.
 - [Contracts that hold a structure](structures.md), and a guess that a gateway had spoiled.
 

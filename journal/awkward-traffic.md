@@ -43,7 +43,7 @@ The machine's host was busy during the runs marked *, which therefore say too li
 - **Bursts miss their goal** of 1.3 times the others' median. In `peak` at 15,000 tx/s, with its cold first second, they had 67 ms against 29. On the scripted network they have 19 to 24 against 12, in one round of the log.
   There, a maker's 225 nonces are 6 ms of runs in series, 4 ms for one wrong guess, and 4 ms for the witnesses of the new orders' slots, which no call that skips the lane needs. The short bursts of `makers` have 1.06 times the median.
 - **With more books, a maker's burst still takes many rounds.** On the scripted network with 10,000 contracts, three lanes and 7 ms for a witness, one of 206 quotes took 102 ms. It goes from book to book, and stalled seven times for 6 to 20 ms, once for a void.
-  `order-books` had the longest wait for its prediction of all `peak`'s parts: 45 ms at p90, where the others had 1 to 17. That may be the lanes' tail on separate machines, where there are more books still.
+  `order-books` had the longest wait for its prediction of all `peak`'s parts: 45 ms at p90, where the others had 1 to 17. That may be the lanes' tail on separate machines, where there are more books still. [It was not](senders-that-change-nodes.md).
   Each wrong guess stops all later nonces for a fetch, so the cure would be to find their keys side by side. Taking the witnesses of all a burst's offers as they come, and not each at its turn, gained nothing (52 ms), and was deleted.
 
 ## One sender's backlog on starved cores
