@@ -40,7 +40,7 @@ We did not build the two ways that would remove the trip altogether. A leader th
 ## Late witnesses fed themselves
 An attempt whose witness was overdue was withdrawn. But the next mint then needs that very slot. So the whole chain ran again, and stepped aside since its group was overdue. Each such wait counted as a round, and three rounds earn a hold, which stops the others.
 
-Now a late attempt is withdrawn at once only if it holds up a *bystander*, whose keys have not strayed from its gateway's. Otherwise it waits four times as long. A job that has strayed may guess at an overdue group.
+Now a late attempt is withdrawn at once only if it holds up a *bystander*, whose keys have not strayed from its gateway's. Otherwise it waits twice as long. A job that has strayed may guess at an overdue group.
 And an attempt passes those that wait, unless it shares a written key or its sender with one. Sent attempts are numbered anew, so the chain's order stays that of the log.
 
 With 2,000 in flight, every node frozen for 40% of the time in slices of 10 ms, and one witness in 25 taking 48 ms more on average:
@@ -49,9 +49,11 @@ With 2,000 in flight, every node frozen for 40% of the time in slices of 10 ms, 
 |---|---|---|
 | Before | 1,570; 158 | 4,960; 148 |
 | A bystander is any attempt without a guess | 2,290; 3 | 6,060; 0 |
-| **A bystander has not strayed** | 2,740; 2 | 7,270; 2 |
+| A bystander has not strayed | 2,740; 2 | 7,270; 2 |
 | The same, but a job first steps aside once | 2,110; 3 | 8,190; 2 |
+| **A bystander has not strayed, and the wait is twice as long** | 2,480; 1 | 7,440; 4 |
 
+The three middle rows wait four times as long. A simulated test then saw the lane return calls that follow a slow group's block in only 23 of 40 runs, where it demands 30. It now sees 38.
 The second row fails because mints that have moved up by one slot have their witnesses already. Passing took the lanes' hold in `peak` from 2, 13 and 40 ms to 0, 8 and 22.
 When whole machines of hosts froze, so that all fetches were late together, the old lane did not collapse. **We have not shown that this is what the busy host met.** On real processes without a fault, one pair of runs each had 14,560 and 14,960 tx/s for `dynamic`, and 6,060 and 6,530 for `nft-drops`.
 
@@ -59,9 +61,15 @@ When whole machines of hosts froze, so that all fetches were late together, the 
 Each census has its node's loss. The planner gives no family to a node that loses 20 points more than another, and twice as much. It remembers that for 30 s, since a machine may lose time only while it works.
 On the scripted network, a lane that stops for 17 ms in every 42 has no offer after 2 s. We did not try that on real processes.
 
+## On 400 groups
+One ladder had all this but the last section, on machines that lost 15 to 22% of their time in the median, so it can't be set beside the earlier ones. **The lanes' tail was still there:** their prediction had a p99 of 450 to 800 ms at every rate.
+Over half of the lanes' waits were for a nonce, and a fifth for a core. A backlog of 210,000 at 40,000 tx/s fell to 21,000 in 26 s, and rose again when two forerunners lost 40% of their time.
+
+A loop there takes 70 to 100 µs for each offer, so one seat carries only 10,000 to 14,000 a second, and ties can't hold for long: the named lane proposed 138 moves. Most runs went through workers, which costs two wake-ups for each train. We did not measure ties alone there.
+
 ## What is left
 - A burst still waits for the slowest of its fetches, and for other nodes' writes of the variables that it reads, one after another.
-- `nft-drops` above still has a third of its rate without faults. Its mints read the block, and most blocks are missed once while a witness is late.
+- `nft-drops` above still has under a third of its rate without faults. Its mints read the block, and most blocks are missed once while a witness is late.
 - A large backlog strains the tied seat, so the ties are undone for two seconds before they return. After a stop of 5 s, most of 25,000 drained in 1.5 s, and the busiest senders' in 5.
 - **Most of `peak`'s voids are swaps near their limit,** which are predicted to fail on old values and then succeed. The third release predicted every swap on exact values. In a backlog each takes its sender's later nonces with it: in that drain 4,600 attempts were void, and 12,700 turned down.
   Later nonces could wait for such an attempt's outcome, but a bot whose calls mostly fail would then make one in each round trip.

@@ -40,7 +40,7 @@ const mostPassed = 1024
 
 // An attempt whose witnesses are overdue is withdrawn as soon as it holds up a bystander. Otherwise it waits mostPatience times
 // as long, since all behind it would be run again, and then wait for the same group.
-const mostPatience = 4
+const mostPatience = 2
 
 // Unsent attempts are numbered from firstUnsent, and anew from 1 as they are sent.
 const firstUnsent = 1 << 62
