@@ -171,7 +171,8 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Checks of the rebuilt main path](checks-of-the-new-path.md)
 - [The check of the promises, with the short path](check-with-the-short-path.md)
 - [Preparing the last check](last-check.md): what no scenario reached, and a record at full rate.
-- [The last check](the-last-check.md): no loss and no wrong answer, twelve failures of bounds on waits, and what did not run.
+- [The last check](the-last-check.md): the promises beside the third release's, and what no scenario reaches.
+- [The check of the faster design](check-of-the-faster-design.md): no loss and no wrong answer, twelve failures of bounds on waits, and what did not run.
 - [A load generator that checks fifteen million answers](load-generator.md), and [sixty million](checking-sixty-million.md).
 - [Workloads that don't suit Weft](real-workloads.md)
 - [Two workloads that were held back](held-back-workloads.md)

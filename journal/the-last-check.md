@@ -1,65 +1,111 @@
 # The last check
 
-A reviewer who wrote none of the code checked `fcfb1ef5` on one machine with 32 cores. [Another page](last-check.md) says how the check was prepared.
+A reviewer who wrote none of the code set the brief, the README, the manual and the changelog beside those of the third release, `48af630c`. This compares documents, and not behaviour.
+The IDs are those of [the judge's list](../lab/promises/promises.md), which has every promise of the brief. An [earlier check](check-of-the-faster-design.md) ran the scenarios on a build from the middle of this work.
 
-**No run lost data or gave a wrong answer. But the check did not pass, and it is not complete.** Eleven runs and one simulated seed broke bounds on waits. No scenario was run again, and no limit was changed.
+## New
 
-| | Planned | Ran | Failed |
-|---|---|---|---|
-| `lab/promises -strict`, seed 5102 | 60 | 60 | 4 |
-| seed 5103 | 60 | 40 | 4 |
-| seed 5104 | 60 | 32 | 3 |
-| Simulated seeds | 10,000 | at least 1,500 from 510001, and 2,974 from 512001 | 1 |
-
-The 132 runs had 2,128 faults and 9,871,220 calls. The judge replayed 2,556,772 transactions, and checked 3,304,526 receipts, 3,719,766 reads and 28,394,390 events. No verdict was `LIMITED`.
-The runs reached the short path (364,376 attempts), borrowed entries (131,772), gathered reads (333,101 messages), second loops (28 s of work) and second shards (1.5 s).
-**No balance moved a range,** so the one run of `upkeep` says nothing about such moves.
-
-## A mistake in running it
-The simulation was meant to run beside the scenarios at idle priority. We started it with `setsid`, on a kernel that then gives it a scheduling group of its own, so that priority did not hold against the nodes. We paused it after six and a half minutes.
-Ten of the eleven failed runs overlapped with it. In each of the ten, the machine was too busy for waits to be judged for 2.7 to 67 s. The total of all runs is 183 s.
-
-That does not clear those runs. The longest scenarios run first, so they are also the ones that met the simulation. `standstill` failed in its last backlog, which came at about the time of the pause or after it. It and `ranges` [have failed before](checks-of-version-2.md).
-
-When the simulation was resumed, its watchdog counted the pause, and ended it with "seed 511782 has not ended in 3m0s". That seed passes alone. The second sweep shared the cores with the test suite, and was ended for lack of time.
-
-## Every failure
-The bound is 5 s without an excuse, unless another is given.
-
-| Run | Broken | What was seen |
-|---|---|---|
-| `hanging-disks` 5103 | L2: 1.01 and 2.14 s, bound 1 s | **The machine was quiet.** While group 2's disks hung on reads, two resends of transactions that had receipts 20 and 42 s before were slow. Both got their first positions. Reads of receipts and logs took up to 2.4 s then. We infer that they first ask the hosts that hang |
-| Simulated seed 512834 | P5, bound 1 s | **It repeats exactly,** with `weft-lab sim --trace --seed 512834`. Group 1 pauses at 1.809 s. Entry 84 needs groups 0 and 1, and group 0's runner gets its inputs from the log only at 2.728 s. The host that stands by has not stored it at 2.809 s. A fifth of the predictions are wrong in this seed. Why the inputs came so late is not known |
-| `standstill` 5102, 5103 | L5: 9.06 and 11.47 s | The backlog after all gateways and lanes were dead for 25 s. They gave 1,600 to 1,900 receipts a second while it drained |
-| `standstill` 5104 | L5: 6.62 s, 4 checks | Traces of a block, in the same backlog |
-| `links` 5102 | L1 and O4: 7.33 s. L5: 5.95 s | Three sends while links were cut, and 38 checks with no fault in force |
-| `links` 5104 | L5: 5.10 s, 8 checks | Proofs timed out, since history had not sealed their blocks |
-| `ranges` 5102 | L5: 7.85 s, 4,364 checks | Chains of nonces that had waited for two minutes drained late |
-| `ranges` 5103 | L5: 17.42 s, 42,137 checks. L6 | All of group 2 got old disks. One host was still catching up after 45 s, though its log shows progress. Events came late. The moves made no placement |
-| `all-at-once` 5102, 5103 | L10: 11.51 and 31.16 s. S7 | Events came late after every node was killed. In each run, one of the abuser's requests ended without an answer, by a time-out or a refused connection. No limit was seen to be misapplied |
-| `all-at-once` 5104 | L10: 6.36 s, 1 check | A block's trace, while nodes restarted in turn |
-
-The rows of `links`, `ranges` and `all-at-once` rest on the judge's report and a few logs. Their records were not traced, so their causes are not established.
-
-## The list of promises
-[The judge's list](../lab/promises/promises.md) has every promise of the brief, and P1 to P7 and the failures in [the manual's page](../docs/promises.md). It says where the manual is weaker than the brief. The manual's other pages were not compared with it again.
-
-## A second reading of changes to the check
-
-| Change | As strict as the promise? |
+| For | Promises |
 |---|---|
-| `afterOpenings` | Yes. An opening log may be left out only of a reply that has no room for the next transaction, and the next poll still owes it |
-| `judgeGap` | Nearly. 65 s fits the manual's "up to a minute under load". But any receipt that took over a second counts as load, even if it only waited for its own earlier nonce. So the bound of 10 s can be lifted at an idle gateway. 37 gaps waited for over 10 s |
-| The `browser`'s waits | For answers, yes. For progress, no: its waits and errors are excused under every fault, and under none. Proofs and lists are timed only after the faults. The client is new, so no earlier check became weaker |
-| Three times as long to read back, with `-beside` | Yes. No promise bounds that time, and a missing transaction still fails the run |
-| The drill's wait for sealing | Yes. It adds a condition before the destruction, and the recovery must still reach exactly the log's end. The drill no longer meets a store with a gap before its unsealed batches |
+| Senders | EIP-7702 (S9), deadlines (S11), replacement (S12), refusals that say whether they are final, `weft_status` |
+| Readers | The stream of transactions (E8), proofs of receipts (H10, H12), addresses' lists (H11), streamed replies and tracers in JavaScript (R10), `txpool_` (X8) |
+| Teams | Vouchers (T7) |
+| Operators | Healing and drains (K19), splits and balances (K20), imports (K21), uploads and `--until` (K22), full disks (K23), joining machines (X7) |
 
-## Not covered
-- 48 runs: 20 scenarios had one seed, among them `crowds`, `import` and `upkeep`, and 8 had two.
-- About 5,500 simulated seeds.
-- The four scenarios that failed beside the simulation, on a quiet machine.
-- Planted bugs, the first release's folders, and the run on separate machines, which were no part of these runs.
+## Stronger
 
-## A whole sweep, afterwards
-10,000 further seeds from 520001 ran on the quiet machine, and two failed. Seed 521002 is like 512834, which is bug 379.
-In seed 524966 the lane's map has a use whose input is not the output before it. That is bug 380, and is not traced. The map holds only predictions, and the seed stops there, so its receipts were not judged to the end. [Both were done later](bug-380-a-doubted-witness-revived-old-uses.md).
+| ID | The third release | Now |
+|---|---|---|
+| K8 | One machine computed a receipt, and hosts compared afterwards | Two have computed it before a client gets it |
+| P1 | A hash could be given for an attempt that proved void | A hash means that the position is final |
+| B7 | The newest block could still take transactions | It has ended |
+| K2 | A recovery needed a backup | Surviving folders will do |
+| L14 | A leader handed over if its disk hung, or it was cut off | Also if it freezes or loses its time to neighbours |
+| X2, X4 | A cut-off node answered a revoked certificate, and the ops port named teams | Neither |
+
+Fifteen known issues are gone: 4, 108, 120, 147, 175, 177, 266, 313, 400, 409, 414, 415, 452, 503 and 531. Several are mended by [a question to the operator](asking-the-operator.md) in place of a guess. What is left of 177 is 565.
+
+## Weaker, and the changelog said so
+
+| ID | Now | What users gain |
+|---|---|---|
+| K6 | This upgrade stops every node. The third release had promised that adjacent releases run together | Version 4's rules and formats |
+| S3 | A resend with `eth_sendRawTransaction` can get "already known", and not the first answer | A second, equal payment no longer reports success without being made |
+| S8 | A saved transaction without an outcome gets error 4 after 8 s, and not its hash | Acknowledgements come in the real order |
+| S3 | A resend whose block has been dropped gets error 8 | It used to be "unknown" for ever |
+| B7 | `eth_blockNumber` and the like wait up to 100 ms | A search from the next block misses nothing |
+| L7, B3 | The log waits for the operator after a loss of power without NTP, and after each reboot of an only sequencer | No lost transaction and no wrong time there |
+| L1 | A receipt takes one more round trip, and two machines that differ wait for a third | K8 |
+| L4 | Steady calls are first come, first served only at each gateway | They skip the lane |
+| R7 | `msg.sender == tx.origin` no longer means that the caller has no code | EIP-7702 |
+| X2, X4 | Keys need TLS, teams' metrics a token, and commands without a leader `ca.key` | Stolen keys and certificates are worth less |
+| K2 | A recovery confirms a position only with a surviving store or `--first-recovery`. `--history 0` is refused | No false confirmation, and no new network with bug 33 |
+
+## Weaker, and the changelog was silent
+
+The manual said each of these. The changelog now does too.
+
+| ID | Now | What users gain |
+|---|---|---|
+| L4, L5 | In an overload, what has waited for 15 s is refused even if there is room, if its client has over 64 waiting | A few hundred expensive calls no longer make a minute's queue |
+| P5 | With 1,200 hosts, a chain that a dead lane has left in a group that is down is recomputed at 25 entries a second | [Hosts no longer swamp each other](hosts-without-settlements.md) |
+| L4 | A client that uses more gateways gets more of an overloaded steady contract | As above: such calls skip the lane |
+| S8 | While a gateway is down, even a first send can be told "already known" (bug 549) | As for S3 |
+| | The operators' table has about twice the memory for gateways, lanes and busy hosts, at 30,000 tx/s against 25,000 | The rate. There was no upgrade step |
+| K23 | A network whose hosts are within the new reserve refuses growth as soon as it is upgraded | A group no longer stops on a full disk. There was no upgrade step |
+
+One line about this release, on contracts that become busy all at once, stood in the second release's section, and has been moved.
+
+**Gone, with nothing gained:** the README no longer says that a pause of the pool's group at 25,000 tx/s gets nothing refused and drains in 11 s, or how long 20 GB take to rebuild, and it has no run of ten minutes.
+Those were measurements of earlier builds, and [the results](../docs/results.md) say what has been measured since.
+
+## Known issues
+
+The README, the manual's page and the marked tests have the same 54 bugs, and none of them is listed as fixed. Seven are new: 368, 371, 379, 532, 549, 552 and 565.
+[Bug 517](bug-517-waits-that-were-not-traced.md) is open, and has neither a test nor a row, as in the third release. The README reaches it only through its link to the testers' leads.
+
+## Each addition, and its scenario
+
+There are 75 scenarios, 27 of them new. By their recorded costs they take 5,587 s, or 12 minutes in eight shares of four cores.
+
+| Addition | Scenario |
+|---|---|
+| Two runs for each receipt, shared runs, steady calls, nonces that go ahead | All. `crowds` counts the short path, shards and loops. `torrents` has long chains |
+| Forerunners | `forerunners` and `heal`. In the others, relays or sequencers do that work |
+| Several lanes | `shared-lanes` |
+| Deadlines and replacement | `deadlines` |
+| EIP-7702, proofs, addresses' lists, flat traces, "already known", the newest block | All |
+| The stream of transactions | `streams` |
+| Vouchers | `vouchers` |
+| Forwarding | `forwarding` |
+| The brake, and fetches from the fastest replica | `slow-hosts`, which needs a `-workload` to bring the brake on |
+| Leaving a slow relay | `slow-relays` |
+| Handing over a slow leader or lane | `sick`, `freezes`, `halved` |
+| Shedding in an overload | `overload`, `surge` |
+| Questions after a loss of power | `blackouts`, `doubtful-blackouts` |
+| Healing, drains, `weft restart` | `heal`, `drain`, `broken-disk`, `upkeep` |
+| Splits, balances, full disks | `regroup`, `upkeep`, `full-disks` |
+| Uploads, `--until`, a recovery without a backup | `uploads`, `no-backup` |
+| Imports | `import` |
+
+These have **no scenario**, and only tests of their own:
+
+- A machine that computes wrongly, and the wait for a third. `TestPlantedWrongRuns` and the simulation have those.
+- The upgrade from the third release's real binary, which `lab/upgrade` has. The scenario `upgrade` goes to a made-up release.
+- A lane whose machine loses its time in short stops. `halved` strikes only the leader.
+- `weft_status`, `weft_hotKeys`, `txpool_`, `trace_filter`, token transfers, streamed replies, tracers in JavaScript and `erc7562Tracer`.
+- A sponsor's paying for EIP-7702 wallets.
+- `weft join`, `--first-block`, `weft verify --group`, `weft restore --old` and `weft targets`.
+- Keys in the clear, the metrics' token, and commands while the log is down.
+
+## The faults at full rate
+
+`scripts/promises.sh peak-faults` was older than forerunners, shared lanes and a `weft up` that restarts what crashes. It had three holes.
+
+| Hole | Mend |
+|---|---|
+| It killed the named lane only if that had work. Another lane may now have all of it, and then nothing was killed | It kills the named lane in any case, and later every lane that has been given calls |
+| Each machine asked who leads, and killed at once. A machine that was late could kill the successor too | Each looks a second early |
+| A node that ended without a panic was restarted, and passed for sound | Any start by `weft up` itself fails the run, as does a quarantine or a fork in a log |
+
+It now also kills one forerunner and then all, and starves a relay and a gateway. These come after the old faults, whose times are unchanged, so the row takes 290 s and not 230.

@@ -12,7 +12,7 @@
 # For faults of your own, such as partitions and losses of power:
 #   promises.sh record OUT AT FLAGS... only the load and the judge; the flags are those of lab/promises
 #   promises.sh lane DATA              on the machine of the named lane, if that has work in flight, succeeds and prints its name
-# Beside weft bench at full rate, on any network that cluster.sh has started (with CONF=bin/cluster). Each takes 230 s:
+# Beside weft bench at full rate, on any network that cluster.sh has started (with CONF=bin/cluster). They need only weft and promises in BIN, and take 290 s:
 #   promises.sh peak-faults HOST DATA AT GROUP   on each machine; GROUP has bench's pool. Cut a zone off yourself, from second 105 to 125
 #   promises.sh peak-client OUT AT GROUP         on one more: records its own clients, and judges them
 #
@@ -53,10 +53,11 @@ do_start() {
 # of_gateways FIELD lists that address of each gateway.
 of_gateways() { awk -F'"' -v field="$1" '$2 == "role" { role = $4 } $2 == field && role == "gateway" { print $4 }' "$file"; }
 
+metrics() { timeout 1 bash -c 'exec 3<>"/dev/tcp/${0%:*}/${0##*:}" && printf "GET /metrics HTTP/1.0\r\n\r\n" >&3 && cat <&3' "$1" 2>/dev/null; }
+
 # unfinished OPS prints how many attempts a node's lane has under way, and fails unless that is the named lane.
 unfinished() {
-	timeout 1 bash -c 'exec 3<>"/dev/tcp/${0%:*}/${0##*:}" && printf "GET /metrics HTTP/1.0\r\n\r\n" >&3 && cat <&3' "$1" 2>/dev/null |
-		awk '$1 == "weft_lane_named" { named = $2 } $1 == "weft_lane_unfinished" { work = $2 } END { print work + 0; exit !named }'
+	metrics "$1" | awk '$1 == "weft_lane_named" { named = $2 } $1 == "weft_lane_unfinished" { work = $2 } END { print work + 0; exit !named }'
 }
 
 do_lane() {
@@ -94,11 +95,31 @@ to_lane() {
 
 to_leader() { if compgen -G "$data/nodes/sequencer-*" >/dev/null; then act "$1" leader; fi; }
 
+# running TARGET prints the name, process id and ops address of each of its nodes that runs on this machine.
+running() { { "$bin/weft" up status "$1" --dir "$data" 2>/dev/null || true; } | awk '$2 == "running" { print $1, $3, $4 }'; }
+
+# lanes_with GAUGE names this machine's lanes, standbys too, whose weft_lane_GAUGE is above zero.
+lanes_with() {
+	local name ops
+	while read -r name _ ops; do
+		if metrics "$ops" | awk -v gauge="weft_lane_$1" '$1 == gauge { n = $2 } END { exit !n }'; then echo "$name"; fi
+	done < <(running role:lane,role:gateway)
+}
+
+# starve NAME STOPPED RUNNING UNTIL stops a node and lets it run, for so many seconds in turn, until that second. weft up would be too slow for that.
+starve() {
+	local pid
+	read -r _ pid _ < <(running "$1") || return 0
+	echo "$(date +%s.%N) $host: starve $1"
+	while ((EPOCHSECONDS < start + $4)) && kill -STOP "$pid"; do sleep "$2" && kill -CONT "$pid" && sleep "$3"; done
+}
+
 # copy and put_back keep nodes' folders as they are now, and return to them.
 copy() {
 	local name
 	for name in "$@"; do
 		[ -d "$data/nodes/$name" ] || continue
+		rm -rf "$data/old-$name"
 		act pause "$name" && cp -a "$data/nodes/$name" "$data/old-$name" && act resume "$name"
 	done
 }
@@ -112,7 +133,7 @@ put_back() {
 }
 
 do_faults() {
-	host=$1 data=$2 start=$3
+	host=$1 data=$2 start=$3 started=$(starts "$2")
 	local old=(sequencer-1 relay-0 history-0 host-1-0 host-2-1) empty=(sequencer-2 history-1 host-0-0 host-3-1) turn
 	turn=$(find "$CONF/machines" -mindepth 1 -maxdepth 1 | sort | awk -v own="$CONF/machines/$host" '$0 == own { n = NR - 1 } END { print int(14 * n / NR) }')
 	at 2 && copy "${old[@]}"
@@ -138,37 +159,53 @@ do_faults() {
 	at $seconds && check_nodes
 }
 
+# starts DATA counts how often weft up has started nodes by itself, as it does after a crash.
+starts() { grep -c '^Started ' "$1/up.log" || true; }
+
 check_nodes() {
+	if (($(starts "$data") > started)); then tail "$data/up.log" && echo "$host: a node has ended by itself" && return 1; fi
 	if "$bin/weft" up status --dir "$data" | grep -v ' running \|^NAME'; then echo "$host: those nodes are not running" && return 1; fi
-	! grep -H -A12 '^panic\|^fatal error' "$data"/logs/*.log
+	! grep -H -A12 '^panic\|^fatal error\|a call crashed\|put in quarantine\|has forked' "$data"/logs/*.log
 }
 
 do_peak-faults() {
-	host=$1 data=$2 start=$3
-	local old=(host-2-1 host-3-2) empty=(sequencer-2 relay-0 host-1-0 "host-$4-0")
+	host=$1 data=$2 start=$3 started=$(starts "$2")
+	local old=(host-2-1 host-3-2) empty=(sequencer-2 relay-0 host-1-0 "host-$4-0") victims
 	at 1 && copy "${old[@]}"
 	at 5 && act pause group:1
 	at 15 && act resume group:1
 	at 22 && act pause "group:$4"
 	at 32 && act resume "group:$4"
-	at 62 && to_lane kill
+	# Each machine looks for a role's holder a second early, or a slow one would strike the successor too.
+	at 61 && mapfile -t victims < <(lanes_with named)
+	at 62 && act kill "${victims[@]}"
 	at 67 && act start role:gateway role:lane
-	at 74 && to_leader kill
+	at 73 && mapfile -t victims < <(running leader | cut -d' ' -f1)
+	at 74 && act kill "${victims[@]}"
 	at 77 && act start role:sequencer
 	at 85 && act pause gateway-0 && act kill gateway-1 history-0
 	at 88 && act resume gateway-0 && act start gateway-1 history-0
 	at 150 && act wipe "${empty[@]}" && act start "${empty[@]}" && put_back "${old[@]}"
 	at 185 && act kill all
 	at 186 && act start all
-	at 230 && check_nodes
+	at 235 && act kill forerunner-0
+	at 239 && act kill role:forerunner
+	at 243 && act start role:forerunner
+	at 250 && starve relay-1 0.38 0.02 258
+	at 263 && mapfile -t victims < <(lanes_with families) # the calls that the named lane has given away
+	at 264 && act kill "${victims[@]}"
+	at 268 && act start role:gateway role:lane
+	at 275 && starve gateway-2 0.06 0.03 283 # so that it forwards its sends
+	at 290 && check_nodes
 }
 
 do_peak-client() {
 	local t=$2
 	mkdir -p "$1"
-	"$bin/promises" -load "$file" -beside -strict -seed 2 -record "$1/record.json.gz" -at "$t" -duration 230s -scale "${SCALE:-1}" -probes \
+	"$bin/promises" -load "$file" -beside -strict -seed 2 -record "$1/record.json.gz" -at "$t" -duration 290s -scale "${SCALE:-1}" -probes \
 		-down "1:$((t + 6)):$((t + 15))" -down "$3:$((t + 23)):$((t + 32))" -without "$((t + 62)):$((t + 84))" \
-		-without "$((t + 85)):$((t + 95)):gateway-0,gateway-1" -without "$((t + 150)):$((t + 184))"
+		-without "$((t + 85)):$((t + 95)):gateway-0,gateway-1" -without "$((t + 150)):$((t + 184))" \
+		-without "$((t + 235)):$((t + 275))" -without "$((t + 275)):$((t + 289)):gateway-2"
 }
 
 do_record() {
