@@ -109,3 +109,6 @@ These have **no scenario**, and only tests of their own:
 | A node that ended without a panic was restarted, and passed for sound | Any start by `weft up` itself fails the run, as does a quarantine or a fork in a log |
 
 It now also kills one forerunner and then all, and starves a relay and a gateway. These come after the old faults, whose times are unchanged, so the row takes 290 s and not 230.
+
+One rehearsal ran on loopback, on four cores of a busy machine: ten machines, six groups, one history node, `SCALE=0.15` and no `weft bench`. Every promise that it tried was kept, over 16,836 transactions.
+At that rate no calls were given to a second lane, so that fault struck nothing.
