@@ -67,6 +67,10 @@ Over half of the lanes' waits were for a nonce, and a fifth for a core. A backlo
 
 A loop there takes 70 to 100 µs for each offer, so one seat carries only 10,000 to 14,000 a second, and ties can't hold for long: the named lane proposed 138 moves. Most runs went through workers, which costs two wake-ups for each train. We did not measure ties alone there.
 
+## The check of the promises
+`shared-lanes` passed. **`torrents` broke L5 once,** on four cores beside a full run of CI, at a load average of about 130: its backlog outlasted the load by over 45 s, and hardly moved for 35 s. No answer was wrong.
+[It has done that before](bug-302-waits-on-too-few-cores.md) on crowded cores. To compare, we ran the same seed once more on each build. Before these changes its backlog took 14 s, with the load average falling to 60, and after them 25 s, at 100. So a cause in these changes is not ruled out.
+
 ## What is left
 - A burst still waits for the slowest of its fetches, and for other nodes' writes of the variables that it reads, one after another.
 - `nft-drops` above still has under a third of its rate without faults. Its mints read the block, and most blocks are missed once while a witness is late.
