@@ -79,7 +79,7 @@ In the simulation, only `TestGatewaysBrakeForSlowHosts` reaches it.
 - **Never less than half of the group's speed.** After two stalls under a flood, a lag of a minute would take two to work off. The least rate now falls once the lag passes 2 s.
 - **Forgetting whom to hold as soon as the lag was short.** With progress in jumps of 4 s, the flood then passed for a newcomer behind an outage.
 - **Holding all that the group has to run.** First transactions whose only tie to it was their sender's account waited behind its load, and the others' worst second had a p99 of 8.3 s. A flow of their own gave 2.0 and 2.2 s, since the rate itself is small at times.
-  They are now held only while they are most of the group's backlog.
+  They are now held only while they are most of the group's backlog, and [more than a trickle](bug-580-first-transactions-at-the-brake.md).
 
 Before shared runs, the aim that a slow group causes no stop-and-go was met on the scripted network, and not on real processes.
 
@@ -100,7 +100,7 @@ Nothing needs the brake there: a host's backlog is bounded, the rest waits at th
 
 - On the scripted network, with two replicas that run 500 of 800 entries a second, the group carried 500. Now it carries all, and no call is held. `TestTwoSlowReplicasHoldWorkBack` demanded the old way; its bounds now apply to three slow replicas.
 - While the fastest keeps up, only it is asked. That takes a busy group's questions from 30 a second for each shard to 10.
-- **The price:** if that replica dies, the group waits until another has caught up. That was not timed.
+- **The price:** if that replica dies, the group waits until another has caught up. [That took up to 2.8 s](#what-bounds-the-slower-replicas) at a low rate.
 
 `hot-pool` at 9,000 tx/s for 15 s on 20 shared cores, with hosts of the token's group frozen for 97 ms of every 100, for 12 s. One run each, and every receipt right. "Before" is `133483e2`, so other changes lie between.
 
@@ -111,7 +111,28 @@ Nothing needs the brake there: a host's backlog is bounded, the rest waits at th
 | All three | Before | 40,599 | 5,119; 11,087 | 3,056 | 94; 178 |
 | | After | 41,767 | 5,097; 10,458 | 1,976 | 81; **6,546** |
 
-So the brake still comes on when it must. In both of those runs a few of the others waited for 7 s, and more of them afterwards. We did not trace that; first transactions may be held.
+So the brake still comes on when it must. In both of those runs a few of the others waited for 7 s, and more of them afterwards. That was [bug 580](bug-580-first-transactions-at-the-brake.md).
+
+### What bounds the slower replicas
+By reading, none of these bounds has rested on the brake:
+
+| What | Bound |
+|---|---|
+| Memory | A host takes 50,000 entries or 64 MiB ahead. The rest waits at the relays |
+| Its way back | After 1 to 17 looks, a second apart, it takes the results of a peer that keeps up. Beyond the retention it needs that peer, history, or what relays keep for an absent host |
+| Who is told | `weft status` names it at 0.8 s of lag. At 5 s it is not ready, and after a minute with one ready host `WeftLastHost` fires |
+
+**Nothing bounds the lag of a host that is too slow even to store results.** It is then as good as dead, and is reported so. One that is ready now and then starts the alert's minute again; we did not see that.
+
+`hot-pool` at 1,200 tx/s, on four crowded cores, with two hosts of the token's group frozen for 24 s. The third was killed once they had thawed. Each row is one run, and every receipt was right.
+
+| Frozen | Killed after the thaw | Looks of `weft status` that named both | Longest wait that touched the group; of the others |
+|---|---|---|---|
+| 495 ms of every 500 | Within about 0.5 s | 8 of 8 | 1.1 s; 0.49 s |
+| 99.7 ms of every 100 | Within about 0.9 s | All 8 from 2.6 s on | 62 ms; 60 ms |
+| The same, on busier cores | At once | All 7 from 3.3 s on | 2.8 s; 1.5 s |
+
+A look takes up to 2 s there. It called them down or catching up. At a higher rate the wait will be longer, which was not timed.
 
 ## What is left
 - A sender's later nonces wait behind a held one. Nothing can run them sooner. They keep their rank, so they do not start again at the back.
@@ -119,4 +140,5 @@ So the brake still comes on when it must. In both of those runs a few of the oth
 - A held transaction is run twice at its gateway.
 - Shares are equal within a shard. A client that uses more gateways gets more.
 - A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.
-- The scenario `slow-hosts` has too little load to bring the brake on. With shared runs it passed its one run on six cores of its own. On four cores of a swamped machine it broke L2 and L5 in both of two runs, one of them with the hosts' turns a second apart. We did not run the earlier build there.
+- The scenario `slow-hosts` has too little load to bring the brake on. `braked` adds a flood, and fails unless something is held.
+  With shared runs `slow-hosts` passed its one run on six cores of its own. On four cores of a swamped machine it broke L2 and L5 in both of two runs, one of them with the hosts' turns a second apart. We did not run the earlier build there.

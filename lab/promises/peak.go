@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -101,9 +102,29 @@ func slowHosts(s *stage) {
 	s.rest(3)
 	s.strike(s.down(g), starved(20*time.Millisecond), 12)
 	s.rest(8)
-	for _, p := range s.do(launch.Status, s.role(cluster.Gateway)...) {
-		s.record.count("transactions held back for slow hosts", metric(p, "weft_gateway_brakes_total"))
+	s.countBraked()
+}
+
+// braked starves all hosts of the burner's group, while a client sends it more than they can then run.
+func braked(s *stage) {
+	together(
+		func() { s.strike(s.down(s.homes[s.burner]), starved(20*time.Millisecond), 12) },
+		func() {
+			s.during(Fault{What: "a flood of the burner", Class: flood, Flooded: s.burner}, func() { s.flood(60, floodRounds, 10*time.Second) })
+		},
+	)
+	s.rest(3)
+	if s.countBraked() == 0 {
+		s.check(errors.New("no gateway's brake held anything back"))
 	}
+}
+
+func (s *stage) countBraked() (total int) {
+	for _, p := range s.do(launch.Status, s.role(cluster.Gateway)...) {
+		total += metric(p, "weft_gateway_brakes_total")
+	}
+	s.record.count("transactions held back for slow hosts", total)
+	return total
 }
 
 // forwarding starves a gateway, so that it passes its sends on. Meanwhile the others fail, one at a time.

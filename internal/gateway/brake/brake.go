@@ -46,6 +46,9 @@ const (
 	// In gas a second. smallRate scales the part of a rate that evens out the gateways' shares: see fitting.
 	leastRate = 50_000
 	smallRate = 4_000_000
+
+	// A well host runs trickleGas in moments. A group that lags with no more incidental work than that is all but down.
+	trickleGas = 10_000_000
 )
 
 // A Brake limits the rate of one kind of work, light or heavy, from one sender to one group. It is off unless the group lags.
@@ -101,15 +104,20 @@ func (s sample) isLevelWith(old sample) bool { return (s.lag - old.lag).Abs() < 
 // IsOn reports whether there is a rate.
 func (b *Brake) IsOn() bool { return b.rate > 0 }
 
-// Holds reports whether work needs Take's consent. Incidental work does only while it is most of what the group has yet to run.
+// Holds reports whether work needs Take's consent. Incidental work does only while it floods the group.
 //
 // A group that works off an outage's expensive entries looks just like one that is flooded. So a long lag holds only the clients that it has been seen to follow.
 func (b *Brake) Holds(w Work) bool {
-	if !b.IsOn() || w.IsIncidental && 2*b.incidentalGas <= b.gas {
+	if !b.IsOn() || w.IsIncidental && !b.isFloodedByIncidental() {
 		return false
 	}
 	_, hasWaited := b.waited[w.Client]
 	return b.last.lag < backlogFrom || hasWaited
+}
+
+// isFloodedByIncidental can't go by the share of the backlog alone: the less a brake lets through, the larger that is.
+func (b *Brake) isFloodedByIncidental() bool {
+	return b.incidentalGas > trickleGas && 2*b.incidentalGas > b.gas
 }
 
 // Take reports whether work may be sent now, however large it is, and if so counts it.

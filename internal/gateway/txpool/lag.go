@@ -127,12 +127,20 @@ func (p *Pool) awaitHosts(j *job) bool {
 		if !p.passesAtOnce(j, b, q) {
 			j.nature.lagging = id
 			p.counts.Brakes++
-			p.enqueue(j, awaitingHosts, q, 0)
+			p.enqueue(j, awaitingHosts, q, flowAtBrake(work))
 			return true
 		}
 		j.nature.passed = append(j.nature.passed, id)
 	}
 	return false
+}
+
+// flowAtBrake keeps work that does not touch a group from waiting behind its client's work that does (P5).
+func flowAtBrake(w brake.Work) uint64 {
+	if w.IsIncidental {
+		return 1
+	}
+	return 0
 }
 
 // isIncidentalTo reports whether a job is its sender's first, and uses nothing else of a group than that account.

@@ -273,3 +273,62 @@ func TestCallsOfOtherGroupsPassALoadThatIsHeldBack(t *testing.T) {
 	}
 	atMost(o.network, "the longest wait", longestOf(others), promptly)
 }
+
+// sendFirsts has a client send the first transactions of group 0's accounts, to a contract elsewhere, so many at a time.
+func (n *network) sendFirsts(client string, count int) (sent []*submission) {
+	for len(sent) < count {
+		if a := n.newAccount(); n.gateways[0].GroupOf(a.address()) == 0 {
+			sent = append(sent, n.gateways[0].takeFrom(client, a.call(0, quietElsewhere, nil)))
+		}
+	}
+	return sent
+}
+
+// startSlowGroup has hosts that need so long for each entry, and a client with so many calls waiting at group 0's brake.
+func startSlowGroup(t *testing.T, need time.Duration, waiting int) *network {
+	n := startHostsLoad(t, nil).network
+	n.hostsNeed, n.keepsUp = need, func(g entry.Group) bool { return g != 0 }
+	g := n.gateways[0]
+	for g.Status().InState["hosts"] < waiting {
+		if n.now > time.Minute {
+			t.Fatal("the brake holds too few")
+		}
+		for range 10 {
+			g.takeFrom("client", n.newAccount().call(0, quiet, nil))
+		}
+		n.pass(5 * need)
+	}
+	return n
+}
+
+// P5. The slower a group is, the less the brake lets through, until a trickle of first transactions is most of the backlog.
+func TestATrickleOfFirstTransactionsIsNotHeldForVerySlowHosts(t *testing.T) {
+	n := startSlowGroup(t, 15*ms, 300)
+	var firsts []*submission
+	for range 200 {
+		firsts = append(firsts, n.sendFirsts("client", 1)...)
+		n.pass(20 * ms)
+	}
+	atMost(n, "the longest wait", longestOf(firsts), promptly)
+}
+
+// The hosts need 0.1 s for the last ones, and 6 s for the calls that were waiting before them.
+func TestFirstTransactionsThatAreHeldPassTheirClientsOtherCalls(t *testing.T) {
+	n := startSlowGroup(t, 2*ms, 3000)
+	longestOf(n.sendFirsts("client", 400))
+	before := n.gateways[0].Counts().Brakes
+	longest := longestOf(n.sendFirsts("client", 50))
+	if n.gateways[0].Counts().Brakes == before {
+		t.Error("none was held")
+	}
+	atMost(n, "the longest wait", longest, time.Second)
+}
+
+func TestAFloodOfFirstTransactionsIsHeldToTheHostsPace(t *testing.T) {
+	o := startHostsLoad(t, nil)
+	o.keepsUp = func(g entry.Group) bool { return g != 0 }
+	o.repeat(2*ms, func() { o.sendFirsts("flood", 3) })
+	o.watch(3 * time.Second)
+	_, _, lag := o.watch(2 * time.Second)
+	atMost(o.network, "the hosts' lag", lag, 400*ms)
+}
