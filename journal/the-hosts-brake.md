@@ -141,4 +141,5 @@ A look takes up to 2 s there. It called them down or catching up. At a higher ra
 - Shares are equal within a shard. A client that uses more gateways gets more.
 - A group that stands still holds nothing back (P5), so [bug 504](bug-504-work-left-to-slow-hosts.md) stays open: its hosts finish nothing at all.
 - The scenario `slow-hosts` has too little load to bring the brake on. `braked` adds a flood, and fails unless something is held.
+  It has run only on four crowded cores. Seed 1 passed. **Seed 2 held 146 back, and broke L5:** the flood's backlog had not gone after 45 s. Soon afterwards no job waited for a brake, and hundreds for a core or the lane, as in known issue 302. Run it on cores of its own.
   With shared runs `slow-hosts` passed its one run on six cores of its own. On four cores of a swamped machine it broke L2 and L5 in both of two runs, one of them with the hosts' turns a second apart. We did not run the earlier build there.
