@@ -27,7 +27,7 @@ That run had a longest wait of the others of 7.6 s. The rest had later nonces, a
 | The hosts' lag under a flood of them, through one gateway | 284 ms | 284 ms |
 
 **The price:** each shard may leave a group 10 million gas of first transactions, however slow that is. With many gateways, a flood of them makes a longer lag than before. That was not timed.
-The gain was not shown on real processes: in the one run with the fix, no brake came on, and the others' longest wait was 1.2 s.
+With the fix, the others' longest wait on those crowded cores was 1.4 s in a run that held 8,727 back, and 1.2 s in one where no brake came on. The bug is too rare for two runs to prove much.
 
 ## Not taken
 - **Serving them first.** A flood of them would starve the group's own clients.
