@@ -3,3 +3,19 @@
 ## The first question
 [40,000 tx/s of `peak` failed in its third minute](forerunners-on-separate-machines.md), and we had no record of the machines from before. Was that the machines, or does something in the program grow with time? And where does each role's time go?
 So we hold one rate for ten minutes, and note each machine's stolen time and memory every five seconds. One machine can't hold 1,200 hosts at that rate.
+
+## The answer: both. `6679d5ed`
+35,000 tx/s of `peak` on 304 cores, laid out [as before](forerunners-on-separate-machines.md#the-machines). The median machine lost 13% of its time, and the worst 40%.
+
+| Seconds | What clients saw | Why |
+|---|---|---|
+| 0 to 60 | p50 50 to 90 ms, and p99 of 2 to 7 s | A cold start left a few senders behind, and they caught up slowly |
+| 210 to 277 | p50 45, p99 130 | |
+| 278 to 330 | 200,000 in flight | The leader's disk stalled for some seconds. It rightly handed over, to a machine that then lost half its time and kept the lead. A machine of hosts lost 65%, and the brake came on |
+| 350 to 600 | p50 60 ms, while 330,000 waited for up to 138 s, and 667,394 were refused once | **The program.** A busy sender that has fallen behind drains more slowly than it sends |
+
+So the machines gave the push, and the program never came back. With the load ended and every machine idle, the backlog drained at 6,000 tx/s: 75,000 transactions waited for an earlier nonce, behind 1,500 at the lanes.
+Each of the load's senders uses all ten gateways in turn, and a nonce waited to hear that the one before it had its position. Runs of 15 s can't show that, and one machine's two gateways hardly can.
+
+Nothing else grew: memory was level from the third minute, and sequencers and relays kept 3 GB of disk each. Sequencers wrote 1,640 bytes for each transaction.
+A wrong guess: that the hand-over was needless, since the old leader lost none of its time. It was waiting for its disk, and fell so far behind that it needed a snapshot.
