@@ -5,7 +5,7 @@
 So we hold one rate for ten minutes, and note each machine's stolen time and memory every five seconds. One machine can't hold 1,200 hosts at that rate.
 
 ## The answer: both. `6679d5ed`
-35,000 tx/s of `peak` on 304 cores, laid out [as before](forerunners-on-separate-machines.md#the-machines). The median machine lost 13% of its time, and the worst 40%.
+35,000 tx/s of `peak` on 304 cores, laid out [as before](forerunners-on-separate-machines.md#the-machines). The median machine lost 13% of its time, and the worst 40%. All 21.0 million receipts were right.
 
 | Seconds | What clients saw | Why |
 |---|---|---|
