@@ -19,3 +19,6 @@ Each of the load's senders uses all ten gateways in turn, and a nonce waited to 
 
 Nothing else grew: memory was level from the third minute, and sequencers and relays kept 3 GB of disk each. Sequencers wrote 1,640 bytes for each transaction.
 A wrong guess: that the hand-over was needless, since the old leader lost none of its time. It was waiting for its disk, and fell so far behind that it needed a snapshot.
+
+## The second question
+Nonces now go ahead of their turn, forerunners read from the leader, and slow relays, gateways and leaders are left. What is the ceiling now, does a backlog drain after a stall, and which stage is next?
