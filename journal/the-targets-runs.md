@@ -22,3 +22,31 @@ A wrong guess: that the hand-over was needless, since the old leader lost none o
 
 ## The second question
 Nonces now go ahead of their turn, forerunners read from the leader, and slow relays, gateways and leaders are left. What is the ceiling now, does a backlog drain after a stall, and which stage is next?
+
+## Half-way: `fbd92292`
+Other machines, laid out alike, and far worse ones. Each row is one run of 12 to 15 s. All 13.0 million receipts were right.
+
+| Load | Offered | Carried | p50; p99, ms | Stolen on the median machine; the worst |
+|---|---|---|---|---|
+| `peak` | 20,000 | all | 61; 407 | 22%; 69% |
+| | 40,000 | all | 75; 928 | 15%; 71% |
+| | 55,000 | all | 66; 359 | 15%; 54% |
+| | 70,000 | 39,098 | 1,066; 13,344 | 13%; 57% |
+| `peak`, each sender at one gateway. The load's own machine lost 52% | 20,000 | all | 122; 453 | 14%; 61% |
+| | 40,000 | 37,404 | 268; 1,975 | 10%; 58% |
+| | 55,000 | 46,582 | 269; 2,714 | 6%; 52% |
+| | 70,000 | 34,284, and 110 refusals | 476; 13,002 | 9%; 46% |
+| | 85,000 | 49,291 | 3,318; 11,921 | 7%; 45% |
+| `hot-pool`, from a cold start | 25,000 | all | 45; 2,083 | 13%; 65% |
+| | 50,000 | all | 52; 223 | 8%; 59% |
+| | 75,000 | 60,099 | 83; 4,741 | 6%; 58% |
+| | 100,000 | 39,752, and 2,233 refusals | 1,984; 15,391 | 9%; 49% |
+
+On machines that lost as much, the build before had ended at 33,000 to 55,000. The sets differ, so that is no measure of the gain.
+- **A backlog still drained slowly.** With the pool's group paused for 10 s at 40,000 tx/s, 210,000 waited, and 104 were refused. They fell to 21,000 in 26 s, and rose to 83,000 again when two forerunners lost 40% of their time.
+- Keeping each sender at one gateway did not help, so our guess that spread nonces were the whole cause was wrong. That run's generator was starved, though.
+- The leader handed over four times in its first 80 s, each time from a machine that lost 33 to 48%.
+
+## The last question
+What does the frozen code hold, row by row, and does it keep its promises at that rate?
+The same few machines lost half their time throughout the runs above. So this time we start more than we need, give up those that are slowest to wake, and say how many.
