@@ -154,6 +154,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The results of the faster design](results-of-the-faster-design.md), before its merge.
 - [Where the time goes](where-the-time-goes.md) at full size, beside the limits.
 - [Forerunners on separate machines](forerunners-on-separate-machines.md)
+- [The target's runs](the-targets-runs.md): ten minutes at a rate, the three failures, and what ends the rate.
 - [Against the third release](against-the-third-release.md), on one machine: every run, and the goals that are missed.
 - [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)
