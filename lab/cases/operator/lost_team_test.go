@@ -21,6 +21,7 @@ func TestARecoveryGivesALostTeamsNumberToNoOtherTeam(t *testing.T) {
 	client := n.ClientAt(0, 1, n.addTeam("a"))
 	n.Until("the gateway knows the key", func() bool { _, err := client.Try("weft_quota"); return err == nil })
 	filled := client.Call("eth_sendRawTransactionSync", testnet.NewAccount().Sign(counter, nil))
+	n.Until("the host has stored it", func() bool { count, _ := n.countOf(counter); return count == 1 })
 	backup := n.newBackup()
 	store := filepath.Join(backup, "history")
 	n.Until("the backup has a later segment", func() bool {
