@@ -17,6 +17,9 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `92c4dce5` | The same at a lower priority, at 70 to 200 | 69 | 264 | 772 | 859 | 1,753 | 1,822 | Failed: 484 passed, 3 failed, 12 skipped, and one stage | See below |
 | `d3692891` | A few short tests | 59 | 102 | 447 | 474 | 1,345 | 1,404 | Failed: 486 passed, 1 failed, 12 skipped, and one stage | See below |
 | `40a6b0c1` | For its last eight minutes, the simulation at idle priority: see below | 55 | 101 | 426 | 480 | 1,389 | 1,444 | Passed: 489 passed, 12 skipped | |
+| `6679d5ed` | Nothing | not noted | 111 | 488 | 514 | not noted | 1,480 | Passed: 489 passed | |
+| `6679d5ed` | Not noted: it ran on another machine | | | | | | 1,464 | Passed | |
+| `e91f3419` | Other builds and tests at a lower priority, at 40 to 135 | 47 | 123 | 459 | 539 | 1,392 | 1,451 | Failed: 492 passed, 1 failed, 12 skipped, and one stage | See below |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
@@ -81,3 +84,6 @@ Between these, the scenarios `storm`, `pairs`, `shared-lanes` and `sick` had eac
 **`40a6b0c1`.** Of about 5,000 simulated seeds, one failed: `weft-lab sim --trace --seed 4514`. During a group's outage a sound forerunner skipped eight entries, which the simulation allows only in storms. The checks of outcomes before that one had passed, so it costs a fallback and no wrong answer.
 It was [bug 576](bug-576-a-forerunner-ran-settled-failures.md).
 A second run of the same code was stopped after two minutes, to correct this page.
+
+**`e91f3419`.** `TestLaneReturnsATransactionWhoseKeysItCannotCatch` met a real change: lanes waited four times as long for a late witness. They now wait twice as long, and the test is unchanged.
+`TestARecoveryGivesALostTeamsNumberToNoOtherTeam` took its backup before the host had stored a call, and then deleted that call's history, so the recovery rightly refused. It now waits for the host, as its neighbours do.
