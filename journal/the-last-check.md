@@ -61,7 +61,7 @@ Those were measurements of earlier builds, and [the results](../docs/results.md)
 
 ## Known issues
 
-The README, the manual's page and the marked tests have the same 54 bugs, and none of them is listed as fixed. Seven are new: 368, 371, 379, 532, 549, 552 and 565.
+The README, the manual's page and the marked tests have the same 54 bugs, and none of them is listed as fixed. Seven are new: 368, 371, 379, 532, 549, 552 and 565. 581 and 582 were added afterwards.
 [Bug 517](bug-517-waits-that-were-not-traced.md) is open, and has neither a test nor a row, as in the third release. The README reaches it only through its link to the testers' leads.
 
 ## Each addition, and its scenario
@@ -112,3 +112,20 @@ It now also kills one forerunner and then all, and starves a relay and a gateway
 
 One rehearsal ran on loopback, on four cores of a busy machine: ten machines, six groups, one history node, `SCALE=0.15` and no `weft bench`. Every promise that it tried was kept, over 16,836 transactions.
 At that rate no calls were given to a second lane, so that fault struck nothing.
+
+## The last run
+
+`go run ./lab/promises -strict -seed 40417` ran once at `4b4b937e`. Its 76 scenarios took 14 minutes, eight at a time on four cores each. Little else ran: the cores were 29% idle, and 1.5% stolen.
+They had 1,285 faults and 4,446,168 calls, and 1,577,239 receipts were compared. **72 passed, and four failed. No answer was wrong, and nothing was lost.** Of 66 promises, 62 were kept, one was limited and three were broken.
+
+| Scenario | Verdict | Cause |
+|---|---|---|
+| `gateways` | L1 `LIMITED`: 90 polls | [Bug 155](bug-155-a-filter-waits-for-a-silent-gateway.md). Three filters had a poll under way at a gateway as it was cut off or paused. Their polls elsewhere failed for as long as that lasted |
+| `pairs` | L1 `LIMITED`: 4 polls | Bug 155: one filter, for 3 s, as a gateway went deaf |
+| `overload` | L5 `BROKEN`: neither flood had drained after 45 s | [Bug 582](bug-582-hedged-sends-are-never-refused.md), which is newly traced. The third release has it too, but drained in 39 and 33 s in one run on a quieter machine |
+| `surge` | L5 `BROKEN`: the flood had not drained after 100 s. S5: gaps were refused after 60 s. S4: 1,340 sends were open when the check gave up | Bug 582 |
+
+`drain`, `torrents`, `freezes` and `braked`, which had failed or had no verdict on crowded cores, passed. `braked` took 88 s, against a recorded 35. One pass does not show that their earlier failures came from the crowding.
+
+**A changed test, read again.** `TestARecoveryGivesALostTeamsNumberToNoOtherTeam` now reads its counter before the backup, so that the snapshot has the call. In CI the snapshot had come before that call, and the recovery had rightly refused.
+It is as strict: it passed three runs of three, and failed all three, at its last check, when the recovery ignored the snapshots' owners.

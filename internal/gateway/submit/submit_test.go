@@ -45,9 +45,11 @@ func start(t *testing.T, contracts map[common.Address]cluster.Account) (context.
 	return ctx, c, startGateway(c)
 }
 
-func startGateway(c *nodetest.Cluster) *submit.Pipeline {
+func startGateway(c *nodetest.Cluster) *submit.Pipeline { return startGatewayNamed(c, "gateway-0") }
+
+func startGatewayNamed(c *nodetest.Cluster, name string) *submit.Pipeline {
 	started := make(chan *submit.Pipeline, 1)
-	c.Start("gateway-0", func(ctx context.Context, env *node.Env) error {
+	c.Start(name, func(ctx context.Context, env *node.Env) error {
 		started <- submit.NewWithShards(ctx, env, dryrun.New(env.Network, env.Cluster.ChainID), nil, 3)
 		<-ctx.Done()
 		return nil
