@@ -156,6 +156,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [Forerunners on separate machines](forerunners-on-separate-machines.md)
 - [The target's runs](the-targets-runs.md): ten minutes at a rate, the three failures, and what ends the rate.
 - [Against the third release](against-the-third-release.md), on one machine: every run, and the goals that are missed.
+- [Against other versions, anvil and geth](against-other-versions.md), on one machine: the latest build, every run, and what got worse.
 - [What would stop 250,000 and a million tx/s](what-stops-a-million.md): each stage, on paper.
 - [CPU per transaction](cpu-per-transaction.md)
 - [What a quiet host costs](quiet-hosts.md), and [many processes on one machine](many-processes.md).
