@@ -215,7 +215,7 @@ func (k *keeper) follow(ctx context.Context) error {
 	manifests, unlisted := k.Root().Numbers(manifestPrefix)
 	if end := k.sealed.End(); end.LastBlock > 0 && len(manifests) == 0 && unlisted == nil {
 		for _, g := range k.net.Groups() {
-			err = errors.Join(err, k.Root().removeNeedless(g, end.Last, nil))
+			err = errors.Join(err, k.Root().removeNeedless(g, end.Last, k.neededForThePast(g, nil)))
 		}
 	}
 	return err

@@ -109,8 +109,8 @@ func LastWhole(positions []uint64, end entry.Position, isWhole func(position uin
 // removeNeedless leaves a group's newest snapshot, the last published one that is not beyond the end of history, and the one after that.
 // A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
 // The one after it will be the next to serve, however often snapshots are taken.
-// It also leaves those that the manifests name.
-func (f Folder) removeNeedless(g entry.Group, end entry.Position, kept []Manifest) error {
+// It also leaves those that are needed for earlier times.
+func (f Folder) removeNeedless(g entry.Group, end entry.Position, needed []uint64) error {
 	published, err := f.Numbers(GroupPrefix(g))
 	positions, other := f.Snapshots(g)
 	if err := errors.Join(err, other); err != nil {
@@ -121,8 +121,7 @@ func (f Folder) removeNeedless(g entry.Group, end entry.Position, kept []Manifes
 	}
 	covered := firstUpTo(positions, end)
 	for i, position := range positions {
-		isNamed := slices.ContainsFunc(kept, func(m Manifest) bool { return m.Snapshots[g] == position })
-		if i == 0 || i == covered-1 || i == covered || isNamed {
+		if i == 0 || i == covered-1 || i == covered || slices.Contains(needed, position) {
 			continue
 		}
 		// Renamed first, so that nobody takes what is left of it for the whole.

@@ -101,10 +101,26 @@ func (k *keeper) publishSnapshots(through entry.Position) (failures error) {
 			failures = errors.Join(failures, err)
 		}
 		if unknown == nil {
-			failures = errors.Join(failures, k.Root().removeNeedless(g, through, kept))
+			failures = errors.Join(failures, k.Root().removeNeedless(g, through, k.neededForThePast(g, kept)))
 		}
 	}
 	return errors.Join(failures, unknown)
+}
+
+// neededForThePast returns a group's snapshots that the manifests name. An uploaded one has no old state, so a restore
+// needs one that is older than the retention: the oldest stays too, until a manifest is that old.
+func (k *keeper) neededForThePast(g entry.Group, kept []Manifest) (needed []uint64) {
+	for _, m := range kept {
+		needed = append(needed, m.Snapshots[g])
+	}
+	if len(kept) > 0 && time.Since(kept[0].Time) >= min(k.Cluster.Retention(), k.Schedule.Keep) {
+		return needed
+	}
+	published, _ := k.Root().Numbers(GroupPrefix(g)) // removeNeedless reports that
+	if last := len(published) - 1; last >= 0 && k.Root().Snapshot(g, published[last]).IsUploaded() {
+		needed = append(needed, published[last])
+	}
+	return needed
 }
 
 // awaitsLedger reports whether history has passed a snapshot that is not published yet.

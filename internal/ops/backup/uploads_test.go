@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -116,6 +117,47 @@ func TestAHostRestoredFromUploadsHasTheStateOfTheRetention(t *testing.T) {
 	origin, err := store.OriginOf(disk, "/host/"+host.StateFolder)
 	if kept := manifestsOf(t, b); err != nil || uint64(origin.Oldest) != kept[1].Snapshots[0] {
 		t.Errorf("its old state begins at %d (%v), and the manifests are %+v", origin.Oldest, err, kept)
+	}
+}
+
+func TestTheOldestUploadStaysUntilAManifestIsOlderThanTheRetention(t *testing.T) {
+	if clocktest.Run(t, TestTheOldestUploadStaysUntilAManifestIsOlderThanTheRetention) {
+		return
+	}
+	const retention = 5
+	r := hosttest.NewWithHistory(t, 2, 0, retention)
+	b, schedule := newBackup(t, r), backup.Schedule{Upload: t.TempDir()}
+	oldest := func() uint64 {
+		positions, err := b.Root().Snapshots(0)
+		if err != nil || len(positions) == 0 {
+			t.Fatalf("the snapshots are %v: %v", positions, err)
+		}
+		return slices.Min(positions)
+	}
+	others := hostsOf(r, 1)
+	var first uint64
+	for range 4 {
+		r.Run(20)
+		for _, name := range others {
+			r.Stop(name)
+		}
+		if err := b.Keep(t.Context(), r.Operator, schedule); err == nil {
+			t.Fatal("a round without group 1 was whole")
+		}
+		for _, name := range others {
+			r.StartHost(name)
+		}
+		if first = cmp.Or(first, oldest()); oldest() != first {
+			t.Fatalf("old state would begin at %d, and not at %d", oldest(), first)
+		}
+	}
+	for range 2 {
+		r.Run(20)
+		round(t, r, b, schedule)
+		time.Sleep((retention + 2) * time.Second)
+	}
+	if kept := manifestsOf(t, b); oldest() != kept[0].Snapshots[0] {
+		t.Errorf("the snapshot at %d has outlived the manifests %+v", oldest(), kept)
 	}
 }
 
