@@ -129,3 +129,10 @@ They had 1,285 faults and 4,446,168 calls, and 1,577,239 receipts were compared.
 
 **A changed test, read again.** `TestARecoveryGivesALostTeamsNumberToNoOtherTeam` now reads its counter before the backup, so that the snapshot has the call. In CI the snapshot had come before that call, and the recovery had rightly refused.
 It is as strict: it passed three runs of three, and failed all three, at its last check, when the recovery ignored the snapshots' owners.
+
+## On separate machines
+
+`4b4b937e` ran the faults at full rate once, on 400 groups and 304 cores, beside [30,000 tx/s of `peak`](the-targets-runs.md#the-last-runs). The judge had 750,030 calls, and compared 147,639 receipts. **No answer was wrong, and nothing was lost.** The kill of lanes with families struck nothing.
+
+One promise was broken. **S5:** two nonce gaps, of 462 checks, were refused only after 10 and 22 s. Both were sent in the recorder's first eight seconds, before any fault, while the other load's set-up was still under way.
+A gateway waits longer for a gap while anybody has a backlog, as that set-up may have had, and the judge knew nothing of it. That is from reading the code: the record was too large to keep, and we did not run it again.

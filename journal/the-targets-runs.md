@@ -50,3 +50,28 @@ On machines that lost as much, the build before had ended at 33,000 to 55,000. T
 ## The last question
 What does the frozen code hold, row by row, and does it keep its promises at that rate?
 The same few machines lost half their time throughout the runs above. So this time we start more than we need, give up those that are slowest to wake, and say how many.
+
+## The last runs
+We started 56 machines, and ran 16 threads on each that slept and woke for 30 s. We gave up the 12 that lost 20 to 62% of their time; the rest had lost 0 to 18%. Under load, one that had lost 10% then lost over half.
+[The results](../docs/results.md#400-groups) have the main rows. The ladder, the ten minutes of `peak` at 45,000 and the rebuild ran `a34de3a0`. The others ran `4b4b937e`, which adds the fix of bug 580. Only the backup's code has changed since. No receipt was wrong in any run.
+
+| Run | Stolen on the median machine; the worst | More |
+|---|---|---|
+| `peak`: 15, 30, 45, 60, 75 and 90 thousand | 7/56, 6/57, 7/59, 5/59, 4/53, 6/57 | 75,000 was carried for nine seconds, at a p50 of 52 ms, while one queue grew. Then it tipped over |
+| `peak`, 45,000 for ten minutes | 9%; 52% | 27.0 million receipts, and none failed. Only 49 seconds had a p99 within 100 ms; most that we sampled had 100 to 400. Stalls near seconds 315 to 360 and 435 to 450 left over 30,000 waiting, and drained |
+| `hot-pool`, 25,000 for ten minutes, on 19 machines | 11%; 46% | 15.0 million receipts. 366 seconds had a p99 within 100 ms. The cold start had 2.2 s, and so did stalls near seconds 150 and 195 |
+| The rebuild, with 392 million holders | 11%; 47%; the load's machine 33% | p99 was 80 to 390 ms in the seconds that we sampled, until second 111. Then the 25 GB disks reached their reserve, and 71,365 transactions were refused. The state fitted in memory |
+| The other 19 machines: `peak` at 10, 20 and 30 thousand | 16 to 25%; 59% | p50 and p99 were 32 and 236 ms, then 60 and 349. It carried 23,645 of the last |
+| The same: `market` at 10, 20, 30 and 40 thousand | 20 to 24%; 58% | p99 was 464 ms, and then seconds. It carried 9,926, 19,436, 20,482 and 24,893 |
+| The same: `hot-pool` at 10 and 20 thousand, beside 20,000 calls | 17 to 20%; 69% | Sends had a p99 of 682 and 232 ms, and calls 521 and 434 |
+| The same: the leader's zone is cut off, and its gateways are killed | 17%; 41% | That zone also had the only lane and the history node. p99 was 0.7 to 2.3 s for nine seconds, and 433 ms at its return |
+
+The two sets of 19 ran at the same time. The rebuild, the pause and the zone were tried well below the rates that we aimed at, which the network does not hold.
+
+**The check under faults** ran `scripts/promises.sh peak-faults` beside 30,000 tx/s of `peak`, with one zone cut off from second 108 to 128. [The last check](the-last-check.md#on-separate-machines) has its verdicts.
+The load's own 9.5 million receipts were right, and 148,270 of its transactions were refused at least once. Its clients had no time-out, so their sends stayed at the cut-off gateways, and 430,000 piled up behind those.
+
+**The slow drain is not all explained.** In that run, about 57,000 stayed behind for a minute with waits of 30 to 70 s, while the others had a p50 of 40 ms. After the load the last 22,000 drained at 800 a second, on an idle network.
+That is too slow for [a gateway short of cores](bug-581-a-backlog-at-a-slow-gateway.md). It fits a few dozen senders who each move one nonce for each trip to the log, but we did not look them up. It has no test, and should be traced first.
+
+**Slips.** We added 27 machines for runs side by side, found them far noisier, and gave them up unused. One load began before a gateway listened, and we did not notice for twelve idle minutes.

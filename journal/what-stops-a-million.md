@@ -16,3 +16,19 @@ This is arithmetic on the costs of `peak` in [the last runs](final-runs.md), nea
 
 So on machines with eight cores the lane ends first, near 70,000. On larger machines its finisher's loop, the EntryPoint and the rules follow, all before 250,000.
 A million of `peak` is out of reach with this EVM on any machines, since 200,000 swaps a second on one pool leave 5 µs for each.
+
+## With forerunners: what would stop 250,000
+The same arithmetic, on [the last runs](the-targets-runs.md#the-last-runs) of `peak`. None of it has been run.
+
+| Stage | Measured | It ends near | What would lift it |
+|---|---|---|---|
+| A lane's loop | 79% busy at 75,000 | 80,000 to 95,000 | A sender's chain that crosses seats without a trip to the log |
+| History's run loop | 85% at 75,000, and 60% at 45,000 | 90,000 or more, since it gathers | Blocks on several nodes |
+| The stablecoin's group | follows 91,000 to 125,000 by itself | 125,000 | One contract's slots in several groups |
+| The rules | 7 µs | 140,000 | Shards by key |
+| A block | holds 14,200 | 142,000 | Shorter or larger blocks |
+| A forerunner | follows about 170,000 on eight cores | 170,000 | More cores, up to the pool's chain at 350,000 |
+| The leader | sends 3,400 bytes, and writes 1,600 | 250,000 needs 6.8 Gbit/s and 400 MB a second | Bodies that bypass it |
+| All roles | 1,550 µs | 250,000 keeps 390 cores busy | Machines. But each gateway reads every update |
+
+So six single points end before 250,000, and two of them before 100,000.

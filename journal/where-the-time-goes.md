@@ -104,3 +104,23 @@ The machines still mostly wait. What follows, in this order:
 2. **The lanes' tail.** On the scripted network it is [a maker's burst over many books](awkward-traffic.md).
 3. **Slow machines that nobody leaves:** a relay, whose hosts copy a peer, and a gateway, which keeps its clients.
 4. **The second run's way,** from a sequencer through a relay to a forerunner, which takes as long as ordering.
+
+## With slow machines left, and nonces sent ahead: `a34de3a0`
+[The runs](the-targets-runs.md#the-last-runs) had 304 cores. At 45,000 tx/s for 15 s, the highest rate with a p99 within 100 ms:
+
+| Phase, ms: half; 90%; 99% | The 79% that skip the lanes | The rest | `8d4c7753` at 45,000, where noted |
+|---|---|---|---|
+| At the gateway | 6.5; 15; 31 | 6.8; 16; 38 | |
+| The lane's prediction | | 6.3; 24; 62 | 99%: 210 to 280 |
+| Ordering | **12.5**; 20; 31 | 12.5; 19; 31 | |
+| Finishing, with the second run | 3.9; 7.6; 15 | 4.0; 7.8; 15 | |
+| All, as clients saw it | 29 and 80 at half and 99%, of both | | 42; 197 |
+
+The machines differ, so the last column is no measure of the changes. At 60,000, gateways computed for 34% of their time and spent 20% in the kernel; hosts 18 and 16, and sequencers 23 and 21.
+At 75,000 the busiest loops were history's runs (85%), one lane (79%), the rules (57%) and the gateways' pools (53%).
+
+What follows, in this order:
+1. **The drain of a backlog,** which turns each stall into seconds, and an overload into a collapse.
+2. **One lane's loop,** which ends the rate while another lane idles, since families that share senders stay together.
+3. **History's run loop and the rules,** which would end near 90,000 and 130,000.
+4. **Wake-ups:** the kernel still takes over half as much as the programs.
