@@ -136,3 +136,8 @@ It is as strict: it passed three runs of three, and failed all three, at its las
 
 One promise was broken. **S5:** two nonce gaps, of 462 checks, were refused only after 10 and 22 s. Both were sent in the recorder's first eight seconds, before any fault, while the other load's set-up was still under way.
 A gateway waits longer for a gap while anybody has a backlog, as that set-up may have had, and the judge knew nothing of it. That is from reading the code: the record was too large to keep, and we did not run it again.
+
+## After the last change
+
+[Bug 583](bug-583-the-oldest-upload-was-removed.md) was fixed after both runs, in the backup's code alone. Its author ran `uploads`, `restore` and `no-backup` again, with `-strict -seed 40418`, beside builds and other tests.
+The first two passed. `no-backup` had S5 `LIMITED`: one gap was refused after 11.6 s, while the judge found the machine too busy. Nobody else has read that fix.

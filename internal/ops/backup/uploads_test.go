@@ -124,6 +124,9 @@ func TestTheOldestUploadStaysUntilAManifestIsOlderThanTheRetention(t *testing.T)
 	if clocktest.Run(t, TestTheOldestUploadStaysUntilAManifestIsOlderThanTheRetention) {
 		return
 	}
+	if testing.Short() {
+		t.Skip("it stops and starts a group four times")
+	}
 	const retention = 5
 	r := hosttest.NewWithHistory(t, 2, 0, retention)
 	b, schedule := newBackup(t, r), backup.Schedule{Upload: t.TempDir()}
