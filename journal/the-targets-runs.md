@@ -65,6 +65,10 @@ We started 56 machines, and ran 16 threads on each that slept and woke for 30 s.
 | The same: `market` at 10, 20, 30 and 40 thousand | 20 to 24%; 58% | p99 was 464 ms, and then seconds. It carried 9,926, 19,436, 20,482 and 24,893 |
 | The same: `hot-pool` at 10 and 20 thousand, beside 20,000 calls | 17 to 20%; 69% | Sends had a p99 of 682 and 232 ms, and calls 521 and 434 |
 | The same: the leader's zone is cut off, and its gateways are killed | 17%; 41% | That zone also had the only lane and the history node. p99 was 0.7 to 2.3 s for nine seconds, and 433 ms at its return |
+| All 38 again, with the quietest given to sequencers and forerunners: `peak`, 20,000 for ten minutes | 15%; 56% | 12.0 million receipts. 246 seconds had a p99 within 100 ms, and the longest wait was 748 ms |
+| The same: `hot-pool` at 25, 50, 70 and 90 thousand | 14 to 18%; 61% | p99 was 429 ms, and then seconds. It carried 24,672, 42,400, 49,508 and 51,100. The half-way build had carried 60,099 on machines that lost 6% |
+| The same: `peak` at 15, 30 and 45 thousand | 21 to 26%; 74% | p50 and p99 were 40 and 285 ms, 50 and 225, 74 and 319. Sequencers took 166 µs at the last |
+| Five sequencers, straight afterwards | 14 to 21%; 66% | 37 and 156 ms, 45 and 254, 71 and 346. Sequencers took 260 µs. The noise hides any cost in time |
 
 The two sets of 19 ran at the same time. The rebuild, the pause and the zone were tried well below the rates that we aimed at, which the network does not hold.
 
