@@ -21,6 +21,7 @@ The times are seconds, as `.ci/run` prints them. The set-up installs, checks the
 | `6679d5ed` | Not noted: it ran on another machine | | | | | | 1,464 | Passed | |
 | `e91f3419` | Other builds and tests at a lower priority, at 40 to 135 | 47 | 123 | 459 | 539 | 1,392 | 1,451 | Failed: 492 passed, 1 failed, 12 skipped, and one stage | See below |
 | `18f63f19` | A few short tests and builds | 42 | 135 | 509 | 461 | 1,417 | 1,477 | Failed: 493 passed, 1 failed, 12 skipped | [Bug 583](bug-583-the-oldest-upload-was-removed.md). Mended |
+| `94264647` | Nothing | 41 | 107 | 477 | 418 | 1,375 | 1,429 | Passed: 494 passed, 12 skipped | |
 
 **`db047d75`.** Five failures were no chance, and are mended:
 - Both quick stages hung in the console's two browser tests, which had been put on the fake clock. They were ended by hand, so those stages' times say little.
