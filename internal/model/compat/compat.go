@@ -2,7 +2,7 @@
 // leaves it: the log's rules, the wire protocol and the formats on disk.
 //
 // A release opens what all earlier releases stored. The step to version 4 needs all nodes stopped, and has no way back.
-// A later release is to write and send nothing new until the log has switched to its rules, so that until then any
+// A later release writes and sends nothing new until the log has switched to its rules, so that until then any
 // node can go back. docs/upgrades.md says how to make a change of each kind.
 package compat
 
@@ -23,7 +23,8 @@ const (
 	Version1 Version = 1 // of the first release, 470fde3b; frozen in model/version1
 	Version2 Version = 2 // of the second release, d9dab741; where a later version differs, the code branches
 	Version3 Version = 3 // of the third release, 48af630c
-	Version4 Version = 4
+	Version4 Version = 4 // of the fourth release, cb4b4296
+	Version5 Version = 5
 )
 
 // Written is the version in which this binary writes every format, and the oldest rules under which it makes records.
@@ -57,11 +58,11 @@ type Format struct {
 
 var (
 	// Rules decide which batches the Raft log's records yield, and which outcome each entry has.
-	Rules = Format{"the log's rules", Span{1, 4}}
+	Rules = Format{"the log's rules", Span{1, 5}}
 	// Wire is the encoding of every call between nodes.
-	Wire = Format{"the wire protocol", Span{4, 4}}
+	Wire = Format{"the wire protocol", Span{4, 5}}
 
-	// No format has a version 3: that release wrote version 2.
+	// No format has a version 3 or 5: those releases write the version before.
 	Label             = Format{"a node's label", Span{1, 4}}
 	RaftLog           = Format{"the Raft log's format", Span{1, 4}}
 	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 4}}
