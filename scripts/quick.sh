@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What to run before each merge: the lint, the short tests with their simulated seeds, one real network under random faults,
-# and the tests of the API. .ci/run runs everything.
+# and the tests of the API. .ci/run and scripts/large.sh run the rest.
 #
 #   scripts/quick.sh [SEED]    the seed of the real network's faults; by default 1
 set -euo pipefail

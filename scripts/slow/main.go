@@ -40,8 +40,13 @@ func main() {
 		stages = append(stages, stage)
 		return err
 	})
+	var only part
+	flag.Func("part", "run only the `small` or the large part", func(text string) (err error) {
+		only, err = parsePart(text)
+		return err
+	})
 	flag.Parse()
-	allPassed, err := run(flag.Arg(0), stages, *record)
+	allPassed, err := run(flag.Arg(0), only, stages, *record)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
@@ -50,15 +55,16 @@ func main() {
 	}
 }
 
-func run(pattern string, jobs []*job, record bool) (allPassed bool, _ error) {
+func run(pattern string, only part, jobs []*job, record bool) (allPassed bool, _ error) {
 	costs, errCosts := readCosts()
-	suites, errFind := find(pattern)
+	found, errFind := find(pattern)
 	cores, errCores := ownCores()
 	programs, err := os.MkdirTemp("", "programs")
 	defer os.RemoveAll(programs)
 	if err = errors.Join(err, errCosts, errFind, errCores); err != nil {
 		return false, err
 	}
+	suites, left := divide(found, costs, only)
 	began := time.Now()
 	if err := build(programs, suites, max(1, len(cores)/2)); err != nil {
 		return false, err
@@ -82,13 +88,16 @@ func run(pattern string, jobs []*job, record bool) (allPassed bool, _ error) {
 		}
 	}
 	fmt.Printf("%s== the slow tests, and any stages beside them, took %.0f s\n", failures, time.Since(began).Seconds())
+	if only != "" {
+		fmt.Printf("== %d slow tests are left to the %s part: see docs/testing.md\n", left, only.other())
+	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
 	if !record {
 		return failures == "", nil
 	}
 	if pattern == "" { // then the others are of tests that are gone
 		maps.DeleteFunc(costs, func(name string, _ cost) bool {
-			return !slices.ContainsFunc(suites, func(s *suite) bool { return s.String() == name })
+			return !slices.ContainsFunc(found, func(s *suite) bool { return s.String() == name })
 		})
 	}
 	return failures == "", writeCosts(costs)
