@@ -17,6 +17,7 @@ import (
 	"weft.dev/weft/lab/upgrade/release1"
 	"weft.dev/weft/lab/upgrade/release2"
 	"weft.dev/weft/lab/upgrade/release3"
+	"weft.dev/weft/lab/upgrade/release4"
 	"weft.dev/weft/lab/upgrade/sample"
 )
 
@@ -73,4 +74,5 @@ func forEachRelease(t *testing.T, test func(*testing.T, *sample.Network)) {
 	t.Run("1", func(t *testing.T) { test(t, release1.Unpack(t)) })
 	t.Run("2", func(t *testing.T) { test(t, release2.Unpack(t)) })
 	t.Run("3", func(t *testing.T) { test(t, release3.Unpack(t)) })
+	t.Run("4", func(t *testing.T) { test(t, release4.Unpack(t)) })
 }

@@ -19,16 +19,17 @@ import (
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/lab/testnet"
 )
 
-// lastRelease is the commit whose real binary these tests begin with.
-const lastRelease = "48af630c"
+// thirdRelease is the commit whose real binary these tests begin with. It is the last whose upgrade stops every node.
+const thirdRelease = "48af630c"
 
-func TestTheLastReleaseIsUpgradedAfterAKillUnderLoad(t *testing.T) {
-	r := startOnLastRelease(t)
+func TestTheThirdReleaseIsUpgradedAfterAKillUnderLoad(t *testing.T) {
+	r := startOnThirdRelease(t)
 	r.stopUnderLoad(func() {
 		r.Do(launch.Kill, launch.All)
 		r.pointAt(r.new)
@@ -48,8 +49,8 @@ func TestTheLastReleaseIsUpgradedAfterAKillUnderLoad(t *testing.T) {
 }
 
 // Earlier upgrades have taught operators to restart one node at a time.
-func TestAnUpgradeOfTheLastReleaseNodeByNodeConvertsNothingUntilAllHaveStopped(t *testing.T) {
-	r := startOnLastRelease(t)
+func TestAnUpgradeOfTheThirdReleaseNodeByNodeConvertsNothingUntilAllHaveStopped(t *testing.T) {
+	r := startOnThirdRelease(t)
 	folders := map[string]map[string][32]byte{}
 	restartByHabit := func(name string) {
 		r.Do(launch.Kill, name)
@@ -85,51 +86,57 @@ func TestAnUpgradeOfTheLastReleaseNodeByNodeConvertsNothingUntilAllHaveStopped(t
 }
 
 // This follows docs/upgrades.md, there and back.
-func TestTheWayBackToTheLastRelease(t *testing.T) {
-	r := startOnLastRelease(t)
+func TestTheWayBackToTheThirdRelease(t *testing.T) {
+	r := startOnThirdRelease(t)
 	backup, copies, out := filepath.Join(t.TempDir(), "backup"), t.TempDir(), t.TempDir()
 	store := filepath.Join(r.Dir, devnet.HistoryFolder)
-	with := func(binary string, args ...string) {
-		r.Binary = func() string { return binary }
-		t.Log(r.Weft(args...))
-	}
-	deploy := func() gjson.Result {
-		return r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
-	}
-	isKept := func(receipt gjson.Result) bool {
-		now := r.Client(0).Call("eth_getTransactionReceipt", receipt.Get("transactionHash").Str)
-		return now.Get("status").Str == "0x1" && now.Get("blockHash").Str == receipt.Get("blockHash").Str &&
-			r.Client(0).Call("eth_getCode", receipt.Get("contractAddress").Str, "latest").Str == "0x00"
-	}
 
-	before := deploy()
-	with(r.new, "certs", "--cluster", r.ClusterFile)
-	with(r.old, "backup", "--cluster", r.ClusterFile, "--to", backup)
+	before := r.deploy()
+	r.with(r.new, "certs", "--cluster", r.ClusterFile)
+	r.with(r.old, "backup", "--cluster", r.ClusterFile, "--to", backup)
 	r.Do(launch.Kill, launch.All)
 	r.Must(errors.Join(os.CopyFS(filepath.Join(copies, "backup"), os.DirFS(backup)), os.CopyFS(filepath.Join(copies, "store"), os.DirFS(store))))
 	r.pointAt(r.new)
 	r.Do(launch.Start, launch.All)
 	r.AwaitReady(launch.All)
-	after := deploy()
-	with(r.new, "backup", "--cluster", r.ClusterFile, "--to", backup)
-	if !isKept(before) || !isKept(after) {
+	after := r.deploy()
+	r.with(r.new, "backup", "--cluster", r.ClusterFile, "--to", backup)
+	if !r.isKept(before) || !r.isKept(after) {
 		t.Fatalf("the upgraded network lacks one of %s and %s", before, after)
 	}
 
 	r.Stop()
 	r.Must(errors.Join(os.RemoveAll(store), os.Rename(filepath.Join(copies, "store"), store)))
-	with(r.old, "recover", "--from", filepath.Join(copies, "backup"), "--history", store, "--out", out)
-	with(r.old, "restore", "--cluster", devnet.ClusterFile(out), "--from", filepath.Join(copies, "backup"), "--machine", "127.0.0.1", "--dir", out)
+	r.with(r.old, "recover", "--from", filepath.Join(copies, "backup"), "--history", store, "--out", out)
+	r.with(r.old, "restore", "--cluster", devnet.ClusterFile(out), "--from", filepath.Join(copies, "backup"), "--machine", "127.0.0.1", "--dir", out)
 	r.pointAt(r.old)
 	r.Launch(devnet.Config{Dir: out})
 	r.AwaitReady(launch.All)
-	if !isKept(before) || isKept(after) || !isKept(deploy()) {
+	if !r.isKept(before) || r.isKept(after) || !r.isKept(r.deploy()) {
 		t.Errorf("the old release must have %s, lack %s, and go on", before, after)
 	}
 }
 
-func startOnLastRelease(t *testing.T) *rehearsal {
-	old := buildRelease(t, lastRelease)
+// with runs a command of one release's binary.
+func (r *rehearsal) with(binary string, args ...string) {
+	r.Binary = func() string { return binary }
+	r.T.Log(r.Weft(args...))
+}
+
+// deploy returns the receipt of a new contract.
+func (r *rehearsal) deploy() gjson.Result {
+	return r.Client(0).Call("eth_sendRawTransactionSync", testnet.Sign(testnet.NewKey(), 0, nil, testnet.Creation([]byte{0})))
+}
+
+// isKept reports whether the network has a receipt of deploy, and its contract.
+func (r *rehearsal) isKept(receipt gjson.Result) bool {
+	now := r.Client(0).Call("eth_getTransactionReceipt", receipt.Get("transactionHash").Str)
+	return now.Get("status").Str == "0x1" && now.Get("blockHash").Str == receipt.Get("blockHash").Str &&
+		r.Client(0).Call("eth_getCode", receipt.Get("contractAddress").Str, "latest").Str == "0x00"
+}
+
+func startOnThirdRelease(t *testing.T) *rehearsal {
+	old := buildRelease(t, thirdRelease)
 	this, err := devnet.Build(t.Context(), t.TempDir())
 	must(t, err)
 	return startOn(t, old, this, unknownVersion)
@@ -146,7 +153,7 @@ func (r *rehearsal) stopUnderLoad(upgrade func()) {
 		r.AwaitReady(launch.All)
 		r.T.Logf("all were ready %v after the last start", time.Since(began).Round(100*time.Millisecond))
 		r.advance()
-		if head := r.head(); head.Rules != present || head.RulesFrom <= 1 {
+		if head := r.head(); head.Rules != compat.Written || head.RulesFrom <= 1 {
 			r.T.Errorf("the log follows rules %d from position %d", head.Rules, head.RulesFrom)
 		}
 	}, append([]string{"-third-release"}, loadFlags...)...)

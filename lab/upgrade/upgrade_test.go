@@ -27,11 +27,10 @@ import (
 
 var present, next = compat.Rules.Newest, compat.Rules.Newest + 1
 
-// What the old release says when it meets the new rules itself, and what it is told by a node that follows them.
-var (
-	unknownRules = fmt.Sprintf("unknown version %d of the log's rules", next)
-	tooOld       = fmt.Sprintf("the log follows version %d of its rules", next)
-)
+// unknownRules is what an old release says when it meets new rules itself.
+func unknownRules(rules compat.Version) string {
+	return fmt.Sprintf("unknown version %d of the log's rules", rules)
+}
 
 // nextRelease is the edits that make the next release from this one. Under its rules the participant with
 // the lowest number leads an entry. That changes most batches, so sequencers that disagreed on it would fork at once.
@@ -54,6 +53,15 @@ var loadFlags = []string{"-scale", "0.3", "-probes", "-workload", "hot-pool", "-
 
 func TestAnUpgradeUnderLoad(t *testing.T) {
 	r := start(t)
+	r.rollUnderLoad("next", present, next)
+	r.expectNewRulesFromOnePosition()
+}
+
+// rollUnderLoad takes the network halfway to the new release and back, and then all the way.
+// While they are mixed, status must name the release that has a name.
+func (r *rehearsal) rollUnderLoad(named string, from, to compat.Version) {
+	// What the old release is told by a node that follows the new rules.
+	tooOld := fmt.Sprintf("the log follows version %d of its rules", to)
 	r.UnderLoad(func() {
 		// Half of the nodes get the new release, a sequencer of each leads, and they go back.
 		var half []string
@@ -61,8 +69,8 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 			half = append(half, r.File.Nodes[i].Name)
 		}
 		r.restart(r.new, half...)
-		r.expectRefusal("not every node knows")
-		r.expectStatus("next", "follows rules "+fmt.Sprint(present))
+		r.expectRefusal(from, "not every node knows")
+		r.expectStatus(named, "follows rules "+fmt.Sprint(from))
 		r.letLead(r.new)
 		r.letLead(r.old)
 		r.restart(r.old, half...)
@@ -73,13 +81,13 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 		}
 		r.expectStatus(`"weft upgrade" switches`)
 		r.restart(r.old, "host-0-0")
-		r.expectRefusal("host-0-0 knows")
+		r.expectRefusal(from, "host-0-0 knows")
 		r.Do(launch.Kill, "host-0-0")
-		r.expectRefusal("host-0-0 does not answer")
+		r.expectRefusal(from, "host-0-0 does not answer")
 		r.restart(r.new, "host-0-0")
 
 		r.weft(r.new, "upgrade")
-		r.expectStatus("follows rules " + fmt.Sprint(next))
+		r.expectStatus("follows rules " + fmt.Sprint(to))
 
 		// From now on the old release does no work, and leaves its folder as the new one needs it.
 		for _, command := range [][]string{{"status"}, {"node", "list"}, {"verify"}} {
@@ -92,14 +100,13 @@ func TestAnUpgradeUnderLoad(t *testing.T) {
 			r.run(r.old, name)
 		}
 		for _, name := range latecomers {
-			r.expectInLog(name, unknownRules, tooOld)
+			r.expectInLog(name, unknownRules(to), tooOld)
 			r.run(r.new, name)
 		}
 		r.AwaitReady(launch.All)
 		r.advance()
 	}, loadFlags...)
 	r.weft(r.new, "verify")
-	r.expectNewRulesFromOnePosition()
 }
 
 // A rehearsal is a network whose nodes start from a link, which points at either release.
@@ -116,7 +123,7 @@ func start(t *testing.T) *rehearsal {
 	old, err := devnet.Build(t.Context(), t.TempDir())
 	built, errNew := devnet.Build(t.Context(), t.TempDir(), "-overlay", plant.Overlay(t, nextRelease), "-ldflags", nameFlag+"next")
 	must(t, errors.Join(err, errNew))
-	return startOn(t, old, built, unknownRules)
+	return startOn(t, old, built, unknownRules(next))
 }
 
 const nameFlag = "-X weft.dev/weft/internal/platform/release.version="
@@ -192,9 +199,9 @@ func (r *rehearsal) weft(binary, command string) {
 	}
 }
 
-func (r *rehearsal) expectRefusal(why string) {
+func (r *rehearsal) expectRefusal(rules compat.Version, why string) {
 	r.T.Helper()
-	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != present {
+	if output, err := r.try(r.new, "upgrade"); err == nil || !strings.Contains(output, why) || r.head().Rules != rules {
 		r.T.Fatalf("want a refusal with %q, got %q", why, output)
 	}
 }

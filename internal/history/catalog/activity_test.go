@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/lab/upgrade/release1"
 	"weft.dev/weft/lab/upgrade/release2"
 	"weft.dev/weft/lab/upgrade/release3"
+	"weft.dev/weft/lab/upgrade/release4"
 	"weft.dev/weft/lab/upgrade/sample"
 )
 
@@ -109,6 +110,7 @@ func TestEachReleasesTransactionsAreFoundByAddress(t *testing.T) {
 	t.Run("1", func(t *testing.T) { findByAddress(t, release1.Unpack(t)) })
 	t.Run("2", func(t *testing.T) { findByAddress(t, release2.Unpack(t)) })
 	t.Run("3", func(t *testing.T) { findByAddress(t, release3.Unpack(t)) })
+	t.Run("4", func(t *testing.T) { findByAddress(t, release4.Unpack(t)) })
 }
 
 func findByAddress(t *testing.T, stored *sample.Network) {
