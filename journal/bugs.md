@@ -553,6 +553,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [570](bug-570-a-chain-that-relays-have-pruned.md) | A gateway or lane that is behind by the retention ends a chain link by link | fixed |
 | [571](bug-571-an-expired-call-was-not-listed.md) | An expired call was missing from the list of its recipient | fixed |
 | [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed |
+| [604](bug-604-an-order-to-delete-never-expired.md) | A machine that woke from a freeze deleted a group's last store | fixed |
+| [605](bug-605-a-kill-missed-a-crashing-node.md) | `weft up kill` did nothing to a crashing node, whose folder was then deleted | fixed |
+| [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |

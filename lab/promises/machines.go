@@ -92,8 +92,7 @@ func (m *site) boot() error {
 	m.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
-		_, _ = m.Do(context.Background(), launch.Kill, launch.All) // or else Stop ends them
-		launcher.Stop()
+		launcher.CutPower()
 	})
 	return <-started
 }
@@ -203,6 +202,7 @@ func brokenDisk(s *stage) {
 	dead := s.role(cluster.History)[2]
 	s.edit(Fault{What: "each machine restarts in turn, without " + dead, Class: tolerated, Nodes: s.names(nil), Drains: true}, func(ctx context.Context, e *membership.Editor) error {
 		s.do(launch.Kill, dead)
+		defer s.do(launch.Start, dead)
 		return e.Restart(ctx, false, dead)
 	})
 }

@@ -55,7 +55,7 @@ type child struct {
 	node   cluster.Node
 	cmd    *exec.Cmd
 	ended  chan struct{}
-	doomed atomic.Bool
+	doomed atomic.Bool // its end is no crash
 	paused bool
 	began  time.Time
 	// dismissed says that Keep has asked it to stop.
@@ -121,7 +121,7 @@ func (c *child) alive() bool {
 func (c *child) signal(s syscall.Signal) { _ = c.cmd.Process.Signal(s) }
 
 func (c *child) kill() {
-	if c.alive() {
+	if c != nil {
 		c.doomed.Store(true)
 		c.signal(syscall.SIGKILL)
 	}

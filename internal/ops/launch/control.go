@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -8,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -47,10 +50,10 @@ const contactFile = "launcher.json"
 
 type contact struct{ URL, Token, ClusterFile, Machine string }
 
-func (l *Launcher) serveControl() error {
+func (l *Launcher) serveControl() (contact, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return err
+		return contact{}, err
 	}
 	c := contact{URL: "http://" + listener.Addr().String(), Token: rand.Text(), ClusterFile: l.config.ClusterFile, Machine: l.config.Machine}
 	l.control = &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -63,8 +66,39 @@ func (l *Launcher) serveControl() error {
 		}
 	})}
 	go l.control.Serve(listener)
+	return c, nil
+}
+
+// publish writes the contactFile. A machine's nodes must run even on a disk that is full or broken, so there it only keeps trying.
+func (l *Launcher) publish(c contact) error {
 	data, _ := json.Marshal(c)
-	return os.WriteFile(filepath.Join(l.config.Dir, contactFile), data, 0o600)
+	err := l.writeContact(data)
+	if err == nil || l.config.Machine == "" {
+		return err
+	}
+	slog.Warn(`the nodes run, but the subcommands of "weft up" can't reach them until this file can be written`, "error", err)
+	go func() {
+		for isDone := false; !isDone; {
+			time.Sleep(time.Second)
+			l.mu.Lock()
+			isDone = l.stopped || l.writeContact(data) == nil
+			l.mu.Unlock()
+		}
+	}()
+	return nil
+}
+
+// writeContact writes in place, and fills up with spaces. So the file never gives up its block, which another program could take.
+func (l *Launcher) writeContact(data []byte) error {
+	file, err := os.OpenFile(filepath.Join(l.config.Dir, contactFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		_, err = fmt.Fprintf(file, "%s%s", data, strings.Repeat(" ", max(0, int(info.Size())-len(data))))
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (l *Launcher) answer(action Action, target string) (any, error) {
@@ -88,7 +122,9 @@ type Control struct {
 func Attach(dir string) (*Control, error) {
 	c := &Control{dir: dir}
 	data, err := os.ReadFile(filepath.Join(dir, contactFile))
-	if err == nil {
+	if err == nil && len(bytes.TrimSpace(data)) == 0 {
+		err = fmt.Errorf("%s names no launcher: %w", contactFile, fs.ErrNotExist)
+	} else if err == nil {
 		err = json.Unmarshal(data, &c.contact)
 	}
 	if err != nil {

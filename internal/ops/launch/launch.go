@@ -2,8 +2,8 @@
 // other processes on the machine kill, pause, wipe and start them.
 //
 // A launcher owns a folder: nodes/NAME is a node's disk and logs/NAME.log its
-// output. A node that was killed stays down until it is started. So does a node
-// that crashed, unless the launcher's owner calls Keep. No node outlives the launcher.
+// output. A node that was killed stays down until it is started, on a machine also under
+// later launchers. So does a node that crashed, unless the launcher's owner calls Keep. No node outlives the launcher.
 package launch
 
 import (
@@ -43,6 +43,9 @@ type Launcher struct {
 	lock    *flock.Flock
 	control *http.Server
 
+	holds    holds
+	stopping sync.Map // has the names of the nodes that are being stopped gently
+
 	mu       sync.Mutex // held for the whole of an action
 	children map[string]*child
 	stopped  bool
@@ -67,7 +70,13 @@ func Lock(config Config) (*Launcher, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("a network is already running in %s: stop it, or choose another --dir", config.Dir)
 	}
-	return &Launcher{config: config, lock: lock, children: map[string]*child{}}, nil
+	l := &Launcher{config: config, lock: lock, children: map[string]*child{}}
+	if config.Machine != "" { // a whole network is only ever started whole
+		if err := l.holds.load(filepath.Join(config.Dir, holdsFolder)); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
+	return l, nil
 }
 
 // Config returns what the launcher was made with.
@@ -83,10 +92,24 @@ func (l *Launcher) Start() (*Control, error) {
 
 // Listen returns the means to control the nodes, and starts none.
 func (l *Launcher) Listen() (*Control, error) {
-	if err := l.serveControl(); err != nil {
+	c, err := l.serveControl()
+	if err == nil {
+		err = l.publish(c)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return Attach(l.config.Dir)
+	return &Control{ClusterFile: c.ClusterFile, dir: l.config.Dir, contact: c}, nil
+}
+
+// CutPower kills every node, as a loss of power would. Unlike Kill it holds none, so the next launcher starts them.
+func (l *Launcher) CutPower() {
+	l.mu.Lock()
+	for _, c := range l.children {
+		c.kill()
+	}
+	l.mu.Unlock()
+	l.Stop()
 }
 
 // Stop ends every node, gently at first, and gives up the folder.
@@ -99,7 +122,7 @@ func (l *Launcher) Stop() {
 	l.stopped = true
 	if l.control != nil {
 		l.control.Close()
-		os.Remove(filepath.Join(l.config.Dir, contactFile))
+		_ = l.writeContact(nil) // or else Attach finds a port that is closed
 	}
 	othersRemain := l.config.Machine != "" // otherwise the whole network stops
 	var stopping sync.WaitGroup
@@ -128,9 +151,13 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 	for _, n := range nodes { // they all get their signal before the wait for any
 		switch c := l.children[n.Name]; action {
 		case Kill, Wipe:
+			l.holds.note(hold{n.Name, Kill}, true)
 			c.kill()
-		case Pause, Resume:
-			c.setPaused(action == Pause)
+		case Pause:
+			l.holds.note(hold{n.Name, Pause}, true)
+			c.setPaused(true)
+		case Resume:
+			c.setPaused(false)
 		}
 	}
 	processes := make([]Process, len(nodes))
@@ -146,26 +173,40 @@ func (l *Launcher) do(action Action, target string) ([]Process, error) {
 func (l *Launcher) apply(action Action, n cluster.Node) error {
 	c := l.children[n.Name]
 	switch action {
-	case Status, Resume:
+	case Status:
+	case Resume:
+		return l.holds.release(n.Name, Pause)
 	case Kill:
 		c.wait()
+		return l.saveHold(hold{n.Name, Kill})
 	case Wipe:
 		c.wait()
-		return os.RemoveAll(l.describe(n, c).Dir)
+		if err := os.RemoveAll(l.describe(n, c).Dir); err != nil {
+			return err
+		}
+		return l.saveHold(hold{n.Name, Kill})
 	case Pause:
 		if c.alive() {
 			awaitStop(c.cmd.Process.Pid)
 		}
+		return l.saveHold(hold{n.Name, Pause})
 	case Restart:
-		c.terminate(true)
+		l.terminate(c)
 		return l.apply(Start, n)
 	case Start:
 		if !c.alive() {
 			l.ports.Keep(n)
-			return l.spawn(n)
+			return errors.Join(l.holds.release(n.Name, Kill, Pause), l.spawn(n))
 		}
 	default:
 		return errors.New("no such action")
+	}
+	return nil
+}
+
+func (l *Launcher) saveHold(which hold) error {
+	if err := l.holds.save(which); err != nil {
+		return fmt.Errorf(`it is done, but could not be saved, so it lasts only while this "weft up" runs: %w`, err)
 	}
 	return nil
 }

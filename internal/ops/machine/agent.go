@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -76,6 +77,11 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 	} else if len(a.ownNodes()) == 0 {
 		return fmt.Errorf("%s has no node on the machine %q", clusterFile, address)
 	}
+	for _, n := range a.ownNodes() {
+		if slices.Contains(launcher.Held(), n.Name) {
+			fmt.Fprintf(out, "%s stays down, since it was killed or paused, until \"weft up start %[1]s\".\n", n.Name)
+		}
+	}
 	for said, more := "", true; more; more = wait.For(ctx, keepEvery) {
 		err := a.step(ctx)
 		if errors.Is(err, ErrRestart) {
@@ -101,9 +107,10 @@ func (a *agent) beat(ctx context.Context) {
 		a.caretaker.report(attendance)
 		for _, m := range a.network.WithRole(cluster.Sequencer) {
 			if _, isOpen := open.LoadOrStore(m, true); !isOpen {
+				askedAt := uptime.Now()
 				protocol.Attend.Go(m.Peer, attendance, func(orders *protocol.Assignment, err error) {
 					if open.Delete(m); err == nil {
-						a.take(m, orders)
+						a.take(m, orders, askedAt)
 					}
 				})
 			}
@@ -111,7 +118,7 @@ func (a *agent) beat(ctx context.Context) {
 	}
 }
 
-func (a *agent) take(from *peers.Member, orders *protocol.Assignment) {
+func (a *agent) take(from *peers.Member, orders *protocol.Assignment, askedAt time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// After orders from a sequencer that is behind, a restart that is long past would seem new.
@@ -121,7 +128,7 @@ func (a *agent) take(from *peers.Member, orders *protocol.Assignment) {
 		a.orders = orders
 	}
 	if orders.Current {
-		a.caretaker.mayDelete(orders.Delete)
+		a.caretaker.take(order{orders.Delete, askedAt})
 	}
 	if orders.Roster >= a.offered {
 		a.source, a.offered = from, orders.Roster

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/sequencer/healer"
 )
 
@@ -26,7 +27,7 @@ type machines struct {
 	unready  map[string][]string // each machine's last Attendance.Unready
 	deleted  map[string][]string // each machine's last Attendance.Deleted
 	due      map[string][]string // the last sweep's verdict
-	dueUntil time.Time
+	dueUntil time.Duration       // by uptime.Now, which counts a suspension
 }
 
 func (m *machines) read() protocol.FleetReply {
@@ -86,7 +87,7 @@ func (e *Editor) attend(ctx context.Context, attendance *protocol.Attendance) (*
 	e.machines.watch.Heard(name)
 	e.machines.restarts[name], e.machines.disks[name], e.machines.deleted[name] = attendance.Restart, attendance.Disk, attendance.Deleted
 	e.machines.unready[name] = attendance.Unready
-	if current && !fleet.Paused && time.Now().Before(e.machines.dueUntil) {
+	if current && !fleet.Paused && uptime.Now() < e.machines.dueUntil {
 		assignment.Delete = e.machines.due[name]
 	}
 	return assignment, nil

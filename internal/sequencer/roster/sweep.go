@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer/healer"
 )
 
-// dueFor is how long a sweep's verdict holds, from when its questions were asked.
+// dueFor is how long a sweep's verdict holds, from before its roster was read.
 const dueFor = 5 * time.Second
 
 // Sweep has machines delete the folders of the nodes that the healer has replaced, while this node leads.
@@ -31,15 +32,16 @@ func (e *Editor) Sweep() error {
 }
 
 func (e *Editor) sweepOnce(silent []string, turn int) error {
+	begunAt := uptime.Now()
 	roster, err := InTurn(e, e.forgetDeleted)(e.Ctx, nil)
 	if err != nil {
 		return err
 	}
-	sweep, askedAt := healer.BeginSweep(roster, silent, turn), time.Now()
+	sweep := healer.BeginSweep(roster, silent, turn)
 	due := sweep.Due(conditionsOf(e.askHealth(sweep.Ask)))
 	e.machines.mu.Lock()
 	defer e.machines.mu.Unlock()
-	e.machines.due, e.machines.dueUntil = due, askedAt.Add(dueFor)
+	e.machines.due, e.machines.dueUntil = due, begunAt+dueFor
 	return nil
 }
 
