@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 )
 
@@ -24,7 +26,9 @@ const (
 	WritersDirectory = "writers"
 )
 
-func labelOf(log uint64) string { return fmt.Sprintf("%s/%016x", LabelsDirectory, log) }
+const labelFormat = LabelsDirectory + "/%016x"
+
+func labelOf(log uint64) string { return fmt.Sprintf(labelFormat, log) }
 
 func endedMark(log uint64) string { return fmt.Sprintf("%s/%016x", EndedDirectory, log) }
 
@@ -33,19 +37,26 @@ func AddLabel(ctx context.Context, store objects.Store, log uint64) error {
 	return store.Put(ctx, labelOf(log), strings.NewReader(""), 0)
 }
 
-// Labels returns the logs that a store is marked with.
-func Labels(ctx context.Context, store objects.Store) ([]uint64, error) {
+// Labels returns the logs that a store is marked with. It passes over a backup's labels, and over hidden files such as the ".keep" that
+// preserves a folder. Any other name is an error unless the store has a label too, since it may be all that is left of one.
+func Labels(ctx context.Context, store objects.Store) (logs []uint64, _ error) {
 	found, err := store.List(ctx, LabelsDirectory, "")
 	if err != nil {
 		return nil, err
 	}
-	// A hidden file is some tool's, such as the ".keep" that preserves a folder.
-	found = slices.DeleteFunc(found, func(o objects.Object) bool { return strings.HasPrefix(o.Name, LabelsDirectory+"/.") })
-	logs := make([]uint64, len(found))
-	for i, object := range found {
-		if _, err := fmt.Sscanf(object.Name, LabelsDirectory+"/%x", &logs[i]); err != nil {
-			return nil, fmt.Errorf("%s names no log", object.Name)
+	var unknown string
+	for _, object := range found {
+		var number uint64
+		switch {
+		case naming.Scan(object.Name, labelFormat, &number):
+			logs = append(logs, number)
+		case naming.Scan(object.Name, objects.UploadsLabelFormat, &number), strings.HasPrefix(object.Name, LabelsDirectory+"/."):
+		default:
+			unknown = object.Name
 		}
+	}
+	if logs == nil && unknown != "" {
+		return nil, fmt.Errorf("%s names no log", unknown)
 	}
 	return logs, nil
 }
@@ -77,8 +88,8 @@ func WriterMark(n cluster.Node) string { return fmt.Sprintf("%.8x", sha256.Sum25
 func marksIn(ctx context.Context, store objects.Store, directory string) (names []string, _ error) {
 	marks, err := store.List(ctx, directory, "")
 	for _, mark := range marks {
-		if name := strings.TrimPrefix(mark.Name, directory+"/"); !strings.HasPrefix(name, ".") { // as in Labels
-			names = append(names, name)
+		if hash := new([]byte); naming.Scan(mark.Name, directory+"/%x", hash) {
+			names = append(names, hex.EncodeToString(*hash))
 		}
 	}
 	return names, err

@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/model/version1"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -215,8 +216,10 @@ func (h *historian) keepUnsealed(ctx context.Context, r *running) {
 
 func listUnsealed(ctx context.Context, store objects.Store, log uint64) ([]objects.Object, error) {
 	listed, err := store.List(ctx, UnsealedDirectory, "")
-	prefix := fmt.Sprintf("%s/%016x-", UnsealedDirectory, log)
-	return slices.DeleteFunc(listed, func(o objects.Object) bool { return !strings.HasPrefix(o.Name, prefix) }), err
+	return slices.DeleteFunc(listed, func(o objects.Object) bool {
+		var its uint64
+		return !naming.Scan(o.Name, unsealedFormat, &its, new(uint64), new(uint64)) || its != log
+	}), err
 }
 
 // ReadUnsealed returns all of a log's unsealed batches in a store, in the order of their Seq, which may have gaps and repeats.

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 )
 
@@ -25,8 +26,8 @@ const (
 func (d dropNote) name() string { return fmt.Sprintf(dropNoteFormat, d.before, d.log) }
 
 func parseDropNote(name string) (d dropNote, ok bool) {
-	_, err := fmt.Sscanf(name, dropNoteFormat, &d.before, &d.log)
-	return d, err == nil && d.before > 0 && d.name() == name
+	ok = naming.Scan(name, dropNoteFormat, &d.before, &d.log)
+	return d, ok && d.before > 0
 }
 
 // NoteDrop records in a store that the operator has given up a log's blocks before one.

@@ -7,6 +7,7 @@ import (
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -26,8 +27,8 @@ const disputeFormat = damageNotes + "/receipt-%d-%d-%016x"
 func (d dispute) name() string { return fmt.Sprintf(disputeFormat, d.position, d.block, d.log) }
 
 func parseDispute(name string) (d dispute, ok bool) {
-	_, err := fmt.Sscanf(name, disputeFormat, &d.position, &d.block, &d.log)
-	return d, err == nil && d.name() == name
+	ok = naming.Scan(name, disputeFormat, &d.position, &d.block, &d.log)
+	return d, ok
 }
 
 func listDisputes(ctx context.Context, store objects.Store) (disputes []dispute, _ error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 )
@@ -167,7 +168,7 @@ func update(ctx context.Context, store objects.Store, request *protocol.VowsRequ
 	for _, object := range listed {
 		var p protocol.Vow
 		var signer []byte
-		if _, err := fmt.Sscanf(object.Name, vowFormat, &signer, &p.Block, &p.Hash); err == nil {
+		if naming.Scan(object.Name, vowFormat, &signer, &p.Block, &p.Hash) {
 			p.Signer = common.BytesToAddress(signer)
 			vows = append(vows, p)
 		}

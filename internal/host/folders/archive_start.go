@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/platform/naming"
 )
 
 // startMark names an empty file in an archive's store. It tells where its past began, even if the store no longer opens.
@@ -29,7 +30,7 @@ func (s *Set) NotedStart() entry.Position {
 	var marks []entry.Position
 	for _, name := range names {
 		var oldest entry.Position
-		if _, err := fmt.Sscanf(name, startMark, &oldest); err == nil {
+		if naming.Scan(name, startMark, &oldest) {
 			marks = append(marks, oldest)
 		}
 	}

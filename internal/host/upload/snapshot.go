@@ -23,7 +23,7 @@ type Place struct {
 }
 
 // Label names an object that the backup has written. Without it, a mount that is lost or not shared would pass for an empty store.
-func (p Place) Label() string { return fmt.Sprintf("%s/backup-%016x", objects.Labels, p.Series) }
+func (p Place) Label() string { return fmt.Sprintf(objects.UploadsLabelFormat, p.Series) }
 
 // Open returns the store, if that has the label.
 func (p Place) Open(ctx context.Context, network sockets.Network) (objects.Store, error) {

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -14,6 +13,7 @@ import (
 
 	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/durable"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/sector"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -81,10 +81,9 @@ func (f Folder) Numbers(prefix string) (numbers []uint64, err error) {
 		return nil, nil
 	}
 	for _, name := range names {
-		if digits, ok := strings.CutPrefix(name, prefix); ok {
-			if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
-				numbers = append(numbers, n)
-			}
+		var n uint64
+		if digits, ok := strings.CutPrefix(name, prefix); ok && naming.Scan(digits, "%d", &n) {
+			numbers = append(numbers, n)
 		}
 	}
 	slices.Sort(numbers)

@@ -9,6 +9,7 @@ import (
 
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/aside"
+	"weft.dev/weft/internal/platform/naming"
 )
 
 // A snapshot waits in the work folder until history and the ledger have passed it, and is then published in the backup's own.
@@ -75,7 +76,7 @@ func (f Folder) Groups() (groups []entry.Group, _ error) {
 	published, err := f.List()
 	for _, name := range slices.Concat(published, waiting) {
 		var g entry.Group
-		if _, err := fmt.Sscanf(name, "group-%d-", &g); err == nil && !slices.Contains(groups, g) {
+		if naming.Scan(name, "group-%d-%d", &g, new(uint64)) && !slices.Contains(groups, g) {
 			groups = append(groups, g)
 		}
 	}

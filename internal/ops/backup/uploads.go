@@ -17,11 +17,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/layers"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/wait"
@@ -97,6 +99,9 @@ func (p *policy) settle(ctx context.Context, b *Backup, mayGoOn bool) error {
 	if err := to.Create(ctx); err != nil {
 		return err
 	}
+	if err := checkNotHistorys(ctx, to); err != nil {
+		return err
+	}
 	for series := range p.Addresses {
 		if _, err := (upload.Place{Address: p.Place.Address, Series: series}).Open(ctx, b.Dialer()); err == nil {
 			p.Addresses[series] = p.Place.Address
@@ -106,6 +111,20 @@ func (p *policy) settle(ctx context.Context, b *Backup, mayGoOn bool) error {
 		return nil
 	}
 	return p.beginSeries(ctx, b, to)
+}
+
+// checkNotHistorys keeps the first label of uploads out of a store of history, where version 4 would take it for another network's.
+func checkNotHistorys(ctx context.Context, to objects.Store) error {
+	labels, err := to.List(ctx, objects.Labels, "")
+	hasUploads := slices.ContainsFunc(labels, func(o objects.Object) bool { return naming.Scan(o.Name, objects.UploadsLabelFormat, new(uint64)) })
+	if err != nil || hasUploads {
+		return err
+	}
+	logs, err := history.Labels(ctx, to)
+	if len(logs) > 0 {
+		return fmt.Errorf("%v is a store of history: give --upload another folder, or another prefix of the bucket. Nothing was changed", to)
+	}
+	return err
 }
 
 func (p *policy) beginSeries(ctx context.Context, b *Backup, to objects.Store) (err error) {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"slices"
 
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 )
 
@@ -59,8 +60,11 @@ func (l Layer) Bytes() (sum int64) {
 	return sum
 }
 
+// objectFormat follows a directory's name. It has the layer, the stripe, and the place in that.
+const objectFormat = "/%016x-%05d-%02d"
+
 func (l Layer) name(directory string, stripe, i int) string {
-	return fmt.Sprintf("%s/%016x-%05d-%02d", directory, l.ID, stripe, i)
+	return directory + fmt.Sprintf(objectFormat, l.ID, stripe, i)
 }
 
 // A DamageError says that a layer is of no more use, and so is every stack that has it.
@@ -139,7 +143,7 @@ func Sweep(ctx context.Context, store objects.Store, directory string, needed ma
 	}
 	for _, o := range listed {
 		var id uint64
-		if _, unknown := fmt.Sscanf(o.Name[len(directory):], "/%016x-", &id); err == nil && unknown == nil && !needed[id] {
+		if err == nil && naming.Scan(o.Name[len(directory):], objectFormat, &id, new(int), new(int)) && !needed[id] {
 			err = errors.Join(store.Delete(ctx, o.Name), ctx.Err())
 		}
 	}

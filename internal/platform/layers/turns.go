@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 )
 
@@ -34,8 +35,8 @@ func (t Turn) Take(ctx context.Context, store objects.Store, directory string, e
 	var own []string
 	for _, o := range listed {
 		var found Turn
-		switch _, unknown := fmt.Sscanf(o.Name[len(directory):], "/%016x", &found); {
-		case unknown != nil, o.Name != found.name(directory), found == t: // such as a file that is half written
+		switch {
+		case !naming.Scan(o.Name[len(directory):], "/%016x", &found), found == t: // such as a file that is half written
 		case slices.Contains(earlier, found):
 			own = append(own, o.Name)
 		default:

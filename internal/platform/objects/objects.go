@@ -23,6 +23,9 @@ import (
 // Labels is the directory in which a store that is in use has at least one object.
 const Labels = "network"
 
+// UploadsLabelFormat names the label of a backup's series of uploads. History's labels lie in the same directory.
+const UploadsLabelFormat = Labels + "/backup-%016x"
+
 // ErrShort means that an object ends before the bytes that were asked for.
 var ErrShort = errors.New("the object is too short")
 

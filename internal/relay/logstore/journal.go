@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/model/stored"
 	"weft.dev/weft/internal/platform/durable"
+	"weft.dev/weft/internal/platform/naming"
 )
 
 // journalFormat has the Seq of a file's first batch, and a random number, so that no file is ever written over.
@@ -81,7 +82,7 @@ func (j *Journal) files() (files []journalFile, _ error) {
 	slices.Sort(names)
 	for _, name := range names {
 		f := journalFile{path: j.FS.PathJoin(j.Dir, name)}
-		if _, err := fmt.Sscanf(name, journalFormat, &f.first, new(uint64)); err == nil {
+		if naming.Scan(name, journalFormat, &f.first, new(uint64)) {
 			files = append(files, f)
 		}
 	}

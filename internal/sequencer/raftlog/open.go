@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/platform/aside"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/format"
+	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/sequencer/consensus"
 )
 
@@ -101,7 +102,7 @@ func (l *Log) read(check func(*pb.Snapshot) error) (stored consensus.Stored, dam
 	slices.Sort(names)
 	for _, name := range names {
 		var s segment
-		if _, err := fmt.Sscanf(name, segmentFormat, &s.number, &s.after); err == nil {
+		if naming.Scan(name, segmentFormat, &s.number, &s.after) {
 			l.segments = append(l.segments, s)
 		} else if index, ok := snapshotIndex(name); ok {
 			l.covered = index
