@@ -49,8 +49,10 @@ func (p *Pool) dryRun(j *job) {
 			p.end(j, err)
 			return
 		}
+		j.dryRunSince = p.clock.Now()
 		p.world.DryRun(j.client.name, j.tx, func(run DryRun, err error) {
 			if ref.job() != nil {
+				j.dryRunSince = 0
 				p.judgeDryRun(j, run, err)
 			}
 		})
@@ -108,16 +110,22 @@ func (p *Pool) restAfterDryRun(j *job) {
 	j.nature.dryRuns++
 }
 
-// refusalFor returns what a dry run's result calls for, or nil.
-func (p *Pool) refusalFor(j *job, result *evm.Result) *protocol.Refusal {
+// refusalOfRun returns what a dry run's result calls for whatever the quota, or nil.
+func (j *job) refusalOfRun(result *evm.Result) *protocol.Refusal {
 	switch {
 	case errors.Is(result.Err, evm.ErrTooMuchCode), result.Crashed():
 		return &protocol.Refusal{Message: result.Err.Error()}
 	case errors.Is(result.Err, evm.ErrInsufficientFunds):
 		i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Balance })
 		return &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, result.Accesses[i].Before.Big(), &j.tx.Value)}
-	case p.config.Admit == nil:
-		return nil
+	}
+	return nil
+}
+
+// refusalFor returns what a dry run's result calls for, or nil.
+func (p *Pool) refusalFor(j *job, result *evm.Result) *protocol.Refusal {
+	if refusal := j.refusalOfRun(result); refusal != nil || p.config.Admit == nil {
+		return refusal
 	}
 	charge, refusal := p.admitRun(j, result)
 	if j.overQuota = refusal; refusal == nil {

@@ -24,7 +24,8 @@ func (g *gateway) takeBy(deadline entry.Deadline, tx *evm.Tx) *submission {
 
 func TestATransactionThatIsNotSavedByItsDeadlineIsRefused(t *testing.T) {
 	for name, prepare := range map[string]func(*network, account) *evm.Tx{
-		"behind a gap": func(_ *network, a account) *evm.Tx { return a.into(0, 1) },
+		"while its dry run waits for a group": func(n *network, _ account) *evm.Tx { return n.stuckInDryRun().paying(0, 1, 0, 1) },
+		"behind a gap":                        func(_ *network, a account) *evm.Tx { return a.into(0, 1) },
 		"while its group is down": func(n *network, a account) *evm.Tx {
 			n.down[1] = true
 			return a.into(1, 0)
@@ -34,7 +35,8 @@ func TestATransactionThatIsNotSavedByItsDeadlineIsRefused(t *testing.T) {
 			n := start(t, setup{})
 			g, a := n.gateways[0], n.newAccount()
 			g.takeBy(n.inBlocks(5), n.newAccount().into(0, 0)).runs(promptly)
-			late := g.takeBy(n.inBlocks(5), prepare(n, a))
+			tx := prepare(n, a)
+			late := g.takeBy(n.inBlocks(5), tx)
 			if n.pass(300 * ms); late.answered {
 				t.Fatalf("it is answered before its deadline: %v", late.err)
 			}

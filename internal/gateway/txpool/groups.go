@@ -57,6 +57,9 @@ func (p *Pool) allGroupsAnswer() bool {
 	return now-c.beganAt < 2*rollCallEvery && !p.fetcher.Suspects()
 }
 
+// isAnyGroupDown reports whether one is suspected, and has a roll call look for more.
+func (p *Pool) isAnyGroupDown() bool { return !p.allGroupsAnswer() && p.fetcher.Suspects() }
+
 // Jobs that have waited long come back all at once. So they are a flow of their own, for cores and for credit, and new jobs
 // do not queue behind them. There is one for each group, and one for nonces. Other flows have odd numbers.
 const lateNonceFlow = 2

@@ -106,7 +106,9 @@ type job struct {
 	isOverdue     bool              // it was under way at backlogAge, and has yet to be given room to stay
 	rivalUntil    time.Duration     // see awaitsRival
 	outbid        *protocol.Refusal // unless it is nil, the job gets this as soon as it is not under way. See judgeRivals
-	funds         funds             // see isAffordable
+	trial         *trial            // nil until it has a rival. See canRun
+	dryRunSince   time.Duration     // 0 unless its state is a wait for one
+	isRefusing    bool              // its state is a wait for the log's word before a refusal
 	hasBid        bool              // the other gateways have been told its price, or are about to be
 	earlierGap    recall.Gap        // see recall.Memory
 	timeline      Timeline
@@ -196,7 +198,7 @@ func (p *Pool) setState(j *job, next state) {
 		j.timeline.InTurn = p.age(j)
 	}
 	p.count(j, -1)
-	j.state = next
+	j.state, j.dryRunSince, j.isRefusing = next, 0, false
 	j.epoch++
 	p.count(j, +1)
 
@@ -297,26 +299,52 @@ func (p *Pool) restFor(j *job, why cause, d time.Duration) {
 	p.clock.After(d, p.waker(j))
 }
 
+// A bar ends a job whatever its run would do.
+type bar uint8
+
+const (
+	unbarred bar = iota
+	isMisread
+	lacksChainID
+	isPastDeadline
+	isOutbid
+)
+
+func (p *Pool) barOf(j *job) bar {
+	switch {
+	case j.sender == nil:
+	case j.signers.IsWrong():
+		return isMisread
+	case p.config.NeedsChainID && j.exposure != saved && evm.IsUnprotected(j.tx.Raw):
+		return lacksChainID
+	case p.isLate(j):
+		return isPastDeadline
+	case j.outbid != nil && j.exposure != saved:
+		return isOutbid
+	}
+	return unbarred
+}
+
 // advance decides what a job does next. Whatever it waited for has come, or may have.
 //
 // It starts from the facts each time, and not from the job's last state, so it does no harm to wake a job too often.
 // A job without a sender has yet to have its signature checked, and one with a flow is known to need credit.
 func (p *Pool) advance(j *job) {
 	p.judgeRivals(j)
-	switch s := j.sender; {
+	switch s, bar := j.sender, p.barOf(j); {
 	case s == nil && j.nature.isCopy && len(j.requests) == 0: // its client has sent it again elsewhere
 		p.end(j, nil)
 	case s == nil:
 		p.awaitCore(j)
-	case j.signers.IsWrong():
+	case bar == isMisread:
 		p.end(j, ErrMisread)
 	case s.hasPassed(j):
 		p.findOriginal(j)
-	case p.config.NeedsChainID && j.exposure != saved && evm.IsUnprotected(j.tx.Raw):
+	case bar == lacksChainID:
 		p.refuseUnprotected(j)
-	case p.isLate(j):
+	case bar == isPastDeadline:
 		p.expire(j)
-	case j.outbid != nil && j.exposure != saved:
+	case bar == isOutbid:
 		p.refuse(j, j.outbid)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		j.noteFlow()

@@ -338,6 +338,7 @@ type gateway struct {
 	ownLane *lane
 	worker  *draft.Worker
 	quota   *protocol.Refusal
+	refuses func(client string, predicted *evm.Result) *protocol.Refusal // if set, it is asked before the quota
 	payer   protocol.Payer
 	meter   *quota.Meter // if set, it is asked too
 
@@ -356,7 +357,7 @@ func (d *node) startGateway(waiting int) {
 	g := &gateway{loop: loop{node: d}, ownLane: d.startLane(false), worker: draft.NewWorker(cluster.DevChainID, d.cache)}
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
-		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting,
+		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting, NeedsChainID: true,
 		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
@@ -377,6 +378,11 @@ func (g *gateway) isInquiring(_ string, tx *evm.Tx) bool {
 func (g *gateway) admit(client string, tx *evm.Tx, predicted *evm.Result) (func(*entry.Outcome), *protocol.Refusal) {
 	if g.isInquiring(client, tx) && g.n.now >= g.inquiry.endsAt {
 		return func(*entry.Outcome) {}, nil
+	}
+	if g.refuses != nil {
+		if refusal := g.refuses(client, predicted); refusal != nil {
+			return nil, refusal
+		}
 	}
 	if s := g.sponsorOf(tx); s != nil {
 		return s.admit()

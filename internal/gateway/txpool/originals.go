@@ -164,7 +164,7 @@ func (p *Pool) HearBacklog(news *protocol.BacklogNews) {
 		}
 	}
 	for i := range news.Bids {
-		p.hearBid(&news.Bids[i])
+		p.hearBid(g, &news.Bids[i])
 	}
 	for _, asked := range news.Resends {
 		if p.shards.Home(asked.Hash) == p.index {

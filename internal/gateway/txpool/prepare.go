@@ -470,7 +470,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	case p.mayBeRefusedElsewhere(j):
 		p.rest(j, forCopies)
 		return
-	case j.client.void >= p.room.mostVoid:
+	case p.hasTooManyVoids(j):
 		p.refuse(j, &protocol.Refusal{Message: "too many of this client's saved transactions are unfinished: try again later", Retry: true})
 		return
 	case errors.Is(result.Err, evm.ErrTooMuchCode), errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
@@ -482,6 +482,7 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	}
 	switch refusal := p.askQuota(j); {
 	case refusal == nil:
+		p.judgeRivals(j)
 		p.counts.RoundTrips++
 		j.timeline.Prepared = p.age(j)
 		send(j)

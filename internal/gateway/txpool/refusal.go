@@ -44,6 +44,7 @@ func (p *Pool) beginCheck(j *job) {
 
 // refuseAsked follows beginCheck. It leaves the job to forLater if more requests have come since.
 func (p *Pool) refuseAsked(j *job, refusal *protocol.Refusal, forLater func(*job)) {
+	j.isRefusing = true
 	ref := j.ref()
 	var conclude func(err error)
 	conclude = func(err error) {

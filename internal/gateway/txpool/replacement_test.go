@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // bidding returns a call of a new address in group 1.
@@ -118,6 +120,82 @@ func TestOnlyARivalThatCanRunHasAnotherRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARivalThatWillBeRefusedHasNoneRefused(t *testing.T) {
+	minter := addressIn(1, "minter")
+	overQuota := &protocol.Refusal{Message: "over the quota", OfRun: true, Counted: uncounted{}}
+	for name, c := range map[string]struct {
+		signer  types.Signer
+		refuses func(*evm.Result) bool
+		isDown  bool // the rival's group
+		words   string
+	}{
+		"it has no chain ID":                    {signer: types.HomesteadSigner{}, words: "replay-protected"},
+		"its client has no quota":               {refuses: func(*evm.Result) bool { return true }, words: "over the quota"},
+		"likewise, and its group is down":       {refuses: func(*evm.Result) bool { return true }, isDown: true},
+		"it adds more state than is left to it": {refuses: func(r *evm.Result) bool { return protocol.AdditionOf(r.Growth()).StateBytes > 0 }, words: "over the quota"},
+	} {
+		for variant := range 4 {
+			gateways, comesFirst := 1+variant%2, variant >= 2
+			t.Run(fmt.Sprintf("%s, at %d gateways, first: %v", name, gateways, comesFirst), func(t *testing.T) {
+				n := start(t, setup{gateways: gateways, contracts: map[common.Address]cluster.Account{minter: {Code: mint().Bytes()}}})
+				g, other, a := n.gateways[0], n.gateways[gateways-1], n.newAccount()
+				g.take(a.into(0, 0)).runs(promptly)
+				n.down[1] = c.isDown
+				other.refuses = func(client string, r *evm.Result) *protocol.Refusal {
+					if client == "poor" && c.refuses != nil && c.refuses(r) {
+						return overQuota
+					}
+					return nil
+				}
+				signer := cmp.Or(c.signer, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)))
+				raw, _ := types.MustSignNewTx(a.key, signer, &types.LegacyTx{Nonce: 2, To: &minter, Gas: 200_000, GasPrice: big.NewInt(10)}).MarshalBinary()
+				var waiting, rival *submission
+				for _, isRival := range []bool{comesFirst, !comesFirst} {
+					if isRival {
+						rival = other.takeFrom("poor", &evm.Tx{Hash: crypto.Keccak256Hash(raw), Raw: raw})
+					} else {
+						waiting = g.take(a.biddingIn(0, 2, 1))
+					}
+					n.pass(time.Second)
+				}
+				if waiting.answered {
+					t.Fatalf("the waiting transaction got: %v", waiting.err)
+				}
+				g.take(a.into(0, 1)).runs(promptly)
+				waiting.runs(2 * time.Second)
+				if rival.isRefused(2 * time.Second); gateways == 1 {
+					rival.isRefused(0, c.words)
+				}
+				n.isLeftEmpty()
+			})
+		}
+	}
+}
+
+type uncounted struct{}
+
+func (uncounted) Withdraw() {}
+
+// stuckInDryRun returns an account whose payments seem to lack their funds, and wait for a dry run, since its group has just stopped.
+func (n *network) stuckInDryRun() account {
+	g, a := n.gateways[0], n.newAccount()
+	for g.GroupOf(a.address()) != 1 {
+		a = n.newAccount()
+	}
+	g.take(a.into(0, 0)).runs(promptly)
+	g.take(a.paying(0, 1, 0, 2)).isRefused(time.Second, "insufficient funds")
+	n.down[1] = true
+	return a
+}
+
+func TestARivalWhoseDryRunWaitsForAGroupHoldsNothingUp(t *testing.T) {
+	n := start(t, setup{})
+	g, a := n.gateways[0], n.stuckInDryRun()
+	g.take(a.paying(0, 1, 10, 1))
+	n.pass(promptly)
+	g.take(a.biddingIn(0, 1, 1)).runs(4 * time.Second)
 }
 
 func TestAReplacedTransactionDoesNotRunThoughItsReplacementExpires(t *testing.T) {

@@ -195,7 +195,7 @@ func (p *Pool) shedExcess() {
 
 // lookAt is called once in each backlogAge of a job's life.
 func (p *Pool) lookAt(j *job) {
-	if j.sender != nil && j.state.isIdle() && p.isLate(j) {
+	if p.isLate(j) && j.mayExpireNow() {
 		p.wake(j)
 	}
 	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.Stranded > 0 && p.fetcher.Suspects()
@@ -209,6 +209,16 @@ func (p *Pool) lookAt(j *job) {
 		p.shedWithLaterNonces(j)
 	}
 }
+
+// mayExpireNow reports whether a job's wait can be broken off. It can't if a core, a lane or the log has the job, or its answer is being sought already.
+func (j *job) mayExpireNow() bool {
+	if j.sender == nil || j.state == running || j.state >= atLane {
+		return false
+	}
+	return j.state != checking || !j.isRefusing && !j.sender.hasPassed(j)
+}
+
+func (p *Pool) hasTooManyVoids(j *job) bool { return j.client.void >= p.room.mostVoid }
 
 // isTooOld reports whether a job is to be refused for its long wait. A fault only delays (P5), so a wait for a group or for the log does not count.
 // An unchecked job is kept: it may be next in line, with any number of later nonces behind it.

@@ -1,7 +1,6 @@
 package txpool
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,14 +8,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
-	"weft.dev/weft/internal/attempt/fetch"
 	"weft.dev/weft/internal/attempt/nonces"
-	"weft.dev/weft/internal/evm"
-	"weft.dev/weft/internal/gateway/bids"
 	"weft.dev/weft/internal/gateway/recall"
-	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/step"
 )
@@ -423,158 +417,4 @@ func (p *Pool) isAddressSure(s *sender) bool {
 func (p *Pool) confirmsSigners(j *job) bool {
 	p.signers.Ask(&j.signers, j.client.id, j.tx)
 	return j.signers.IsRight()
-}
-
-// judgeRivals compares a job with the others here that have its sender and nonce. Wallets cancel or replace a transaction by sending such a rival.
-//
-// As in go-ethereum, one whose price is enough higher replaces the other for good, and any other newcomer is underpriced.
-// Likewise, a job wins only if it is in time, and its sender has its value. Until that is known both stay, and so do rivals with the very same price,
-// since gas is free, and most clients never change theirs. See yieldsToRival.
-func (p *Pool) judgeRivals(j *job) {
-	if j.sender == nil || j.sender.jobs.Len() == 1 {
-		return
-	}
-	for _, rival := range j.sender.jobs.At(j.tx.Nonce) {
-		if rival == j || !p.isContending(j) || !p.isContending(rival) {
-			continue
-		}
-		older, newer := rival, j
-		if j.rank < rival.rank {
-			older, newer = j, rival
-		}
-		switch old, price := older.price(), newer.price(); {
-		case price.Replaces(old):
-			if p.isInTime(newer) && p.isAffordable(newer) {
-				p.outbid(older, protocol.RefuseReplaced(newer.tx.Hash))
-			}
-		case price != old && p.isInTime(older) && p.isAffordable(older):
-			p.outbid(newer, protocol.RefuseUnderpriced(older.tx.Hash))
-		}
-	}
-}
-
-// isInTime reports whether a job would meet its deadline if it were submitted now. isLate goes by the last block that was heard of.
-func (p *Pool) isInTime(j *job) bool {
-	if !j.runBy.IsSet() || !p.log.Heard {
-		return !j.runBy.IsSet()
-	}
-	env := p.log.EnvAt(p.clock.Now())
-	return !j.runBy.HasPassed(env.Block, env.Time)
-}
-
-// funds says whether a job's sender had its value when it met a rival.
-type funds uint8
-
-const (
-	fundsUnknown funds = iota
-	fundsAsked         // the answer is awaited, or was no
-	fundsSeen
-)
-
-// isAffordable reports whether a job's sender is known to have its value. Otherwise it asks once, and has the rivals judged again if so.
-func (p *Pool) isAffordable(j *job) bool {
-	if j.funds == fundsUnknown {
-		j.funds = fundsAsked
-		isAsked := p.ifFunded(j.tx.From, j.tx.Value, func() {
-			if j.funds = fundsSeen; j.state != ended && !j.tx.Value.IsZero() {
-				p.judgeRivals(j)
-			}
-		})
-		if !isAsked {
-			j.funds = fundsUnknown
-		}
-	}
-	return j.funds == fundsSeen
-}
-
-// ifFunded calls then once a host has shown that an account has a value at the log's end, or at once if that is zero.
-// It reports false if the account's group is suspected to be down.
-func (p *Pool) ifFunded(account common.Address, value uint256.Int, then func()) (isAsked bool) {
-	if value.IsZero() {
-		then()
-		return true
-	} else if _, isAbsent := p.fetcher.Absent(account); isAbsent {
-		return false
-	}
-	key, end := entry.Key{Address: account, Kind: entry.Balance}, p.log.Head.Position
-	p.fetcher.Await([]*fetch.Fetch{p.fetcher.Want(&key, end)}, func() {
-		known := p.cache.Look(&key, p.cache.Tag(&key))
-		if known.Witnessed && known.Witness.AsOf >= end && !value.Gt(new(uint256.Int).SetBytes(known.Witness.Value[:])) {
-			then()
-		}
-	})
-	return true
-}
-
-// isContending is false for a job whose end no price can change any more.
-func (p *Pool) isContending(j *job) bool {
-	return j.exposure != saved && j.outbid == nil && !p.isLate(j)
-}
-
-// outbid has a job refused. One that is under way may still be saved first.
-func (p *Pool) outbid(j *job, refusal *protocol.Refusal) {
-	if j.outbid = refusal; j.state.isIdle() {
-		p.wake(j)
-	}
-}
-
-func (j *job) price() (price bids.Price) {
-	price.FeeCap, price.Tip = evm.Prices(j.tx.Raw)
-	return price
-}
-
-// bidSoon has the other gateways told a job's price, if it is still here in a moment.
-func (p *Pool) bidSoon(j *job) {
-	j.hasBid = j.hasBid || p.originals.herald.Add(j, p.clock.Now())
-}
-
-func (p *Pool) dueBids() (due []protocol.Bid) {
-	p.originals.herald.Tell(p.clock.Now(), func(j *job) bool {
-		if j.state == ended || !p.isContending(j) || !p.isInTime(j) {
-			return false
-		}
-		price := j.price()
-		due = append(due, protocol.Bid{Hash: j.tx.Hash, Sender: j.tx.From, Nonce: j.tx.Nonce, FeeCap: price.FeeCap.Bytes(), Tip: price.Tip.Bytes(), Value: j.tx.Value.Bytes()})
-		return true
-	})
-	return due
-}
-
-// hearBid takes another gateway's. Only a price that replaces counts, so two gateways never refuse each other's jobs, in whatever order they hear of them.
-func (p *Pool) hearBid(bid *protocol.Bid) {
-	s, _ := p.findSender(bid.Sender)
-	if s == nil {
-		return
-	}
-	var heard bids.Price
-	heard.FeeCap.SetBytes(bid.FeeCap)
-	heard.Tip.SetBytes(bid.Tip)
-	for _, j := range s.jobs.At(bid.Nonce) {
-		switch {
-		case !p.isContending(j):
-		case heard.Replaces(j.price()):
-			refusal := protocol.RefuseReplaced(bid.Hash)
-			p.ifFunded(bid.Sender, *new(uint256.Int).SetBytes(bid.Value), func() {
-				if j.state != ended && p.isContending(j) {
-					p.outbid(j, refusal)
-				}
-			})
-		case j.price().Replaces(heard): // that gateway may not have had its job when it heard of this one
-			j.hasBid = false
-			p.bidSoon(j)
-		}
-	}
-}
-
-// yieldsToRival reports whether a job is to let a dearer one go first, or a later one with the same price. Which of the two has the shorter way
-// to the log must not decide that. The job stays, and runs if the rival is refused or has to wait for a group that is down (P5).
-func (p *Pool) yieldsToRival(j *job) bool {
-	return j.exposure == unsent && j.sender.jobs.Len() > 1 && slices.ContainsFunc(j.sender.jobs.At(j.tx.Nonce), func(rival *job) bool {
-		isPreferred := rival != j && cmp.Or(rival.price().Compare(j.price()), cmp.Compare(rival.rank, j.rank)) > 0
-		return isPreferred && rival.outbid == nil && !p.needsAbsentGroup(rival)
-	})
-}
-
-func (p *Pool) needsAbsentGroup(j *job) bool {
-	return j.hasWaitedForGroup() && p.fetcher.IsSuspected(j.nature.group) || j.nature.restsFor == forLaneGroup
 }

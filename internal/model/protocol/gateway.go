@@ -115,6 +115,15 @@ type Bid struct {
 	Value       []byte // likewise. It replaces nothing unless its sender has that
 }
 
+// Untried marks a bid whose gateway has yet to find out whether the transaction can run. The mark is a leading zero in Value, which release 4 reads past.
+func (b Bid) Untried() Bid {
+	b.Value = append([]byte{0}, b.Value...)
+	return b
+}
+
+// IsTried reports whether a bid lacks that mark.
+func (b *Bid) IsTried() bool { return len(b.Value) == 0 || b.Value[0] != 0 }
+
 // A LateArrival tells of a transaction that has joined a gateway's backlog, or has been turned away.
 type LateArrival struct {
 	ID        uint64 // the first bytes of its hash
