@@ -186,10 +186,9 @@ func (m *Meter) admit(client string, to *common.Address, expected use) (func(*en
 	case later != nil && !mayPass(refusal):
 		return nil, m.counted(willing.team, later, false)
 	default:
-		expected.growth = entry.Growth{}
+		expected.growth, expected.cleared = entry.Growth{}, nil
 		_, ofAnyRun := m.choose(usual, to, check)
-		hasVolunteers := len(m.volunteers(usual, &use{tx: expected.tx})) > 0 || len(expected.walletCalls) > 0 // which might take another run
-		return nil, m.counted(p.team, refusal, hasVolunteers || ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
+		return nil, m.counted(p.team, refusal, m.mayHaveVolunteers(usual, expected.tx) || ofAnyRun == nil || ofAnyRun.Message != refusal.Message)
 	}
 	if charge := m.begin(p, usual, expected, now); charge != nil {
 		return charge, nil

@@ -125,6 +125,17 @@ func (m *Meter) volunteers(usual payer, expected *use) (all []payer) {
 	return all
 }
 
+// mayHaveVolunteers reports whether a team might pay for a transaction's true run. It goes by nothing that a prediction can get wrong:
+// that may not know of the sender's delegation, and the pending gas may be that of the sender's later nonces.
+func (m *Meter) mayHaveVolunteers(usual payer, tx *evm.Tx) bool {
+	if usual.ip == "" || tx == nil {
+		return false
+	}
+	mayBeSponsoredWallet := tx.To != nil && *tx.To == tx.From && len(m.sponsors) > 0
+	hasGas := func(v *voucher) bool { return v.Terms.HoldsAt(m.now().Unix()) && v.Used < v.Terms.Gas }
+	return mayBeSponsoredWallet || slices.ContainsFunc(m.vouchers[tx.From], hasGas)
+}
+
 // sponsorOfWallet returns the team that sponsors everything which a wallet (EIP-7702) calls for its owner, if one does.
 // Each of those calls could have been a sponsored transaction. One call of any other account would let a stranger do what it likes at the team's cost.
 func (m *Meter) sponsorOfWallet(expected *use) (sponsor *team) {

@@ -116,7 +116,7 @@ func (j *job) refusalOfRun(result *evm.Result) *protocol.Refusal {
 	case errors.Is(result.Err, evm.ErrTooMuchCode), result.Crashed():
 		return &protocol.Refusal{Message: result.Err.Error()}
 	case errors.Is(result.Err, evm.ErrInsufficientFunds):
-		i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.Key.Kind == entry.Balance })
+		i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.Key == entry.Key{Address: j.tx.From, Kind: entry.Balance} })
 		return &protocol.Refusal{Message: fmt.Sprintf("%v: address %s have %d want %d", evm.ErrInsufficientFunds, j.tx.From, result.Accesses[i].Before.Big(), &j.tx.Value)}
 	}
 	return nil
