@@ -147,3 +147,12 @@ func TestARunNotesWhomAWalletItselfCalls(t *testing.T) {
 		}
 	}
 }
+
+// Bug 624. The authorization reads the sender's code, after which the sender's nonce is a key.
+func TestACallWhoseSenderIsAContractAndAnAuthorityRunsTheSameBothWays(t *testing.T) {
+	msg := &Message{
+		From: a, To: &a, Nonce: 5, Gas: 100_000, Call: true, Authorizations: []types.SetCodeAuthorization{{Address: b}},
+		Delegations: entry.NewDelegations(true, []entry.Authorization{{Authority: a, Nonce: 6, Valid: true}}),
+	}
+	newTwins(t).run(Env{}, msg, newMemory(program.New().Sstore(1, 7)), 0)
+}

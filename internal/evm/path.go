@@ -39,6 +39,9 @@ func (p *Path) Hooks() *tracing.Hooks {
 	}}
 }
 
+// Bytes is about the memory that the path takes.
+func (p *Path) Bytes() int { return cap(p.turns) + 16*p.read + 96*len(p.readings) }
+
 // Scaled returns a path that has only this one's readings of the gas, each multiplied by part/whole.
 func (p *Path) Scaled(part, whole uint64) *Path {
 	scaled := &Path{readings: map[site][]uint64{}}

@@ -92,6 +92,9 @@ func (m *Machine) runCompiled(env Env, msg *Message, state State) (result *Resul
 	if admitted = w.admit(msg); !admitted {
 		return nil
 	}
+	if !w.hasLocalNonce(msg.From) { // an authorization has found that a call's sender is a contract, whose nonce is a key
+		return nil
+	}
 	w.senderNonce++
 	w.Prepare(osaka, msg.From, common.Address{}, msg.To, nil, msg.AccessList)
 	call := compiled.Call{From: msg.From, To: *msg.To, Value: msg.Value, Data: msg.Data, Gas: msg.Gas, IntrinsicGas: intrinsic, Budget: budget}

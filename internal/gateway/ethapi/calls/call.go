@@ -160,7 +160,7 @@ func (args *Args) message(mostGas uint64) (evm.Message, error) {
 func (s *Simulation) Run(ctx context.Context) (*evm.Result, error) {
 	result, err := s.Engine.withTrueNonces(ctx, s.At, s.Overrides, func() (*evm.Result, error) {
 		return s.View.Do(ctx, s.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-			return machine.Run(env, &s.Message, Overridden{state, s.Overrides})
+			return s.Overrides.run(machine, env, &s.Message, state)
 		})
 	})
 	if err != nil || s.findBlock == nil || !result.ReadNumber && !result.ReadTime {
@@ -283,7 +283,8 @@ func (s *Simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
-	judge := &gasJudge{s: s, most: most, wanted: effectsOf(result)}
+	judge := &gasJudge{s: s, most: most, wanted: effectsOf(result).summary}
+	defer judge.end()
 	// What the run used is often enough. If not, the 1/64 that each call keeps back is the usual lack.
 	short, enough := max(least, result.PeakGas, result.GasUsed)-1, most
 	for try, step := short+1, short/32; enough-short > max(1, enough/64); try, step = min(short+step, (short+enough)/2), 2*step {
@@ -317,6 +318,9 @@ func (s *Simulation) observeAgain(ctx context.Context, newTracer func() *tracing
 // maxAccessListRuns ends the search for a contract that touches something new with every list. The gas is still true of the list.
 const maxAccessListRuns = 16
 
+// listedBytes is about an address or a key of an access list, in memory and as JSON.
+const listedBytes = 128
+
 type accessListReply struct {
 	AccessList types.AccessList `json:"accessList"`
 	GasUsed    hexutil.Uint64   `json:"gasUsed"`
@@ -349,8 +353,12 @@ func (e eth) createAccessList(ctx context.Context, args Args, r *ethapi.BlockRef
 			return nil, fmt.Errorf("failed to apply transaction: %w", result.Err)
 		}
 		grown := union(s.Message.AccessList, touched)
-		if len(grown) == len(s.Message.AccessList) && grown.StorageKeys() == s.Message.AccessList.StorageKeys() || runs == maxAccessListRuns {
+		added := len(grown) + grown.StorageKeys() - len(s.Message.AccessList) - s.Message.AccessList.StorageKeys()
+		if added == 0 || runs == maxAccessListRuns {
 			break
+		}
+		if err := share.Reserve(ctx, listedBytes*added); err != nil {
+			return nil, err
 		}
 		s.Message.AccessList = grown
 	}
@@ -358,7 +366,7 @@ func (e eth) createAccessList(ctx context.Context, args Args, r *ethapi.BlockRef
 	if result.Err != nil {
 		reply.Error = result.Err.Error()
 	}
-	return reply, nil
+	return reply, e.AwaitEncoding(ctx, listedBytes*(len(reply.AccessList)+reply.AccessList.StorageKeys()))
 }
 
 // runListed also returns what the run's opcodes named, but for the warm accounts whose storage it left alone.

@@ -8,18 +8,23 @@ import (
 	"weft.dev/weft/internal/model/entry"
 )
 
-// effects sum up what a run leaves behind, so that runs with different gas can be compared.
-type effects struct {
+// A summary is what a run leaves behind, in a few words, so that runs with different gas can be compared.
+type summary struct {
 	shape struct {
 		succeeded           bool
 		writes, logs, parts int
 	}
-	// parts has a hash of each key that was written and of its value, and of each log's address, topics and words of data.
-	// A run with a tracer adds its evm.Choices, which count in neither shape nor digest.
-	parts        []uint32
 	digest       uint64 // of the writes, in any order, and the logs
 	failedFrames int
 	work         uint64 // in gas
+}
+
+// effects also tell where two runs differ. They may take hundreds of kilobytes.
+type effects struct {
+	summary
+	// parts has a hash of each key that was written and of its value, and of each log's address, topics and words of data.
+	// A run with a tracer adds its evm.Choices, which count in neither shape nor digest.
+	parts []uint32
 }
 
 var digestSeed = maphash.MakeSeed()
@@ -72,7 +77,7 @@ func newGasProber(most, span uint64, all effects, run func(gas uint64) (effects,
 
 // isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
 func (p *gasProber) isEnough(got *effects) (bool, error) {
-	if !got.isLike(&p.all) {
+	if !got.isLike(p.all.summary) {
 		return false, nil
 	}
 	for i, part := range p.all.parts {
@@ -88,20 +93,20 @@ func (p *gasProber) isEnough(got *effects) (bool, error) {
 	return true, nil
 }
 
-func (e *effects) equals(other *effects) bool {
+func (e summary) equals(other summary) bool {
 	return e.shape == other.shape && e.digest == other.digest
 }
 
-func (e *effects) isLike(all *effects) bool {
+func (e summary) isLike(all summary) bool {
 	return e.shape == all.shape && e.failedFrames <= all.failedFrames
 }
 
-func (e *effects) hasDone(all *effects) bool { return e.isLike(all) && e.work >= all.work }
+func (e summary) hasDone(all summary) bool { return e.isLike(all) && e.work >= all.work }
 
 func (p *gasProber) probe() error {
 	step := max(p.span/gasProbes, 1)
 	next, err := p.run(p.most - 1 - p.probes*step - entry.Mix(1, p.probes)%(step/2+1)) // so that its low bits vary too
-	if p.probes++; err != nil || !next.hasDone(&p.all) {
+	if p.probes++; err != nil || !next.hasDone(p.all.summary) {
 		return err
 	}
 	for i, part := range next.parts {

@@ -7,44 +7,67 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/identity"
+	"weft.dev/weft/internal/gateway/share"
 )
 
 // A gasJudge says whether a call does with less gas what it does with the most. Only what merely records the gas may differ.
 // Such a record may hide a choice that was made by the gas, so a run that differs at all is judged by its evm.Choices too.
+//
+// That takes dozens of runs, and the cores take all of a client's calls in turn. So until a try differs a judge keeps only summaries,
+// and it then waits for one of its client's few turns. The caller must call end.
 type gasJudge struct {
 	s      *Simulation
 	most   uint64
-	wanted effects // with the most gas
+	wanted summary // with the most gas
 
 	// These are set when the first try differs.
+	ends    []func()   // give back its turn and its memory
 	path    evm.Path   // with the most gas
 	steered *gasProber // of runs that are kept on that path
 	// These are of true runs, without and with their choices. They find dice, which fall otherwise with hardly less gas. Two amounts
 	// that a contract asks for would look the same to probes that passed both.
 	plain, free *gasProber
-	wanting     []effects // of the tries that were not enough
+	wanting     []summary // of the tries that were not enough
 }
 
 // diceSpan is the part of the gas, as a divisor, within which dice must show.
 const diceSpan = 1024
 
+const (
+	// A judge keeps at most so many effects at once, and so many paths.
+	keptEffects, keptPaths = 10, 3
+	// partBytes is what a part of those effects takes, with the spare room of its list.
+	partBytes = 5
+)
+
+// judging is the source, as in share.Work, whose turns the judges take.
+type judging struct{}
+
+func (j *gasJudge) end() {
+	for _, end := range j.ends {
+		end()
+	}
+}
+
 func (j *gasJudge) isEnough(ctx context.Context, gas uint64) (bool, error) {
-	got, err := j.run(ctx, gas)
+	ran, err := j.run(ctx, gas)
 	if err != nil {
 		return false, err
 	}
-	if got.equals(&j.wanted) || !got.isLike(&j.wanted) || slices.ContainsFunc(j.wanting, func(e effects) bool { return e.equals(&got) }) {
-		return got.equals(&j.wanted), nil
+	got := ran.summary
+	if got.equals(j.wanted) || !got.isLike(j.wanted) || slices.ContainsFunc(j.wanting, got.equals) {
+		return got.equals(j.wanted), nil
 	}
-	isEnough, err := j.differsOnlyByItsGas(ctx, gas, &got)
+	isEnough, err := j.differsOnlyByItsGas(ctx, gas)
 	if !isEnough {
-		j.wanting = append(j.wanting, effects{shape: got.shape, digest: got.digest})
+		j.wanting = append(j.wanting, got)
 	}
 	return isEnough, err
 }
 
 // differsOnlyByItsGas needs runs with a tracer, which are slow.
-func (j *gasJudge) differsOnlyByItsGas(ctx context.Context, gas uint64, plain *effects) (bool, error) {
+func (j *gasJudge) differsOnlyByItsGas(ctx context.Context, gas uint64) (bool, error) {
 	if err := j.prepare(ctx); err != nil {
 		return false, err
 	}
@@ -58,12 +81,16 @@ func (j *gasJudge) differsOnlyByItsGas(ctx context.Context, gas uint64, plain *e
 	if err != nil {
 		return false, err
 	}
-	if steered.equals(&got) {
+	if steered.equals(got.summary) {
 		if isEnough, err := j.steered.isEnough(&steered); isEnough || err != nil {
 			return isEnough, err
 		}
 	}
-	if isEnough, err := j.plain.isEnough(plain); !isEnough || err != nil {
+	plain, err := j.run(ctx, gas)
+	if err != nil {
+		return false, err
+	}
+	if isEnough, err := j.plain.isEnough(&plain); !isEnough || err != nil {
 		return false, err
 	}
 	return j.free.isEnough(&got)
@@ -73,15 +100,26 @@ func (j *gasJudge) prepare(ctx context.Context) error {
 	if j.free != nil {
 		return nil
 	}
+	endTurn, err := j.s.Engine.Work.Begin(ctx, identity.Of(ctx), judging{})
+	if err != nil {
+		return err
+	}
+	j.ends = append(j.ends, func() { endTurn(0) }) // the cores charge for its runs
 	all, err := j.trace(ctx, j.most, j.path.Hooks)
 	if err != nil {
 		return err
 	}
+	release, err := share.Hold(ctx, keptEffects*partBytes*len(all.parts)+keptPaths*j.path.Bytes())
+	if err != nil {
+		return err
+	}
+	j.ends = append(j.ends, release)
+	plain := effects{all.summary, all.parts[:all.shape.parts]} // without its choices
 	// Every reading is scaled, so that the gas of a call under a cap varies too.
 	j.steered = newGasProber(j.most, j.most/2, all, func(gas uint64) (effects, error) { return j.steer(ctx, j.path.Scaled(gas, j.most)) })
-	j.plain = newGasProber(j.most, j.most/diceSpan, j.wanted, func(gas uint64) (effects, error) { return j.run(ctx, gas) })
+	j.plain = newGasProber(j.most, j.most/diceSpan, plain, func(gas uint64) (effects, error) { return j.run(ctx, gas) })
 	j.free = newGasProber(j.most, j.most/diceSpan, all, func(gas uint64) (effects, error) {
-		if got, err := j.run(ctx, gas); err != nil || !got.hasDone(&all) { // it would not count, so it needs no slow run
+		if got, err := j.run(ctx, gas); err != nil || !got.hasDone(all.summary) { // it would not count, so it needs no slow run
 			return effects{}, err
 		}
 		return j.trace(ctx, gas, func() *tracing.Hooks { return nil })

@@ -128,6 +128,22 @@ func (o StateOverrides) add(later StateOverrides) {
 	}
 }
 
+// changedBytes is about what apply keeps of a run. A key that the overrides had was never fetched, so nothing else has counted it.
+func changedBytes(result *evm.Result) (bytes int) {
+	const slotBytes, accountBytes = 160, 512 // in maps with room to spare
+	for i := range result.Accesses {
+		if a := &result.Accesses[i]; a.After != a.Before && a.Key.Kind == entry.Storage {
+			bytes += slotBytes
+		} else if a.After != a.Before {
+			bytes += accountBytes
+		}
+	}
+	for _, code := range result.Code {
+		bytes += len(code)
+	}
+	return bytes
+}
+
 // apply puts the effects of a run on top.
 func (o StateOverrides) apply(message *evm.Message, result *evm.Result) {
 	o.add(StateOverrides{message.From: {Nonce: new(hexutil.Uint64(message.Nonce + 1))}})
@@ -166,6 +182,15 @@ func (a *AccountOverride) store(slot, value common.Hash) {
 	default:
 		a.StateDiff = map[common.Hash]common.Hash{slot: value}
 	}
+}
+
+// run leaves a call with overrides to the interpreter. Compiled traces are shared with transactions, and one difference turns them off for all.
+// So they never meet code that nobody has deployed, or a state that no transaction could make.
+func (o StateOverrides) run(machine *evm.Machine, env evm.Env, message *evm.Message, state evm.State) *evm.Result {
+	if len(o) == 0 {
+		return machine.Run(env, message, state)
+	}
+	return machine.Trace(env, message, Overridden{state, o}, nil)
 }
 
 // An Overridden is a state as its overrides make it look.

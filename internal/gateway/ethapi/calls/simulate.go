@@ -185,13 +185,16 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 	if err := s.decideAuthorizations(ctx, &message, s.base.Position, s.changes); err != nil {
 		return err
 	}
-	do, run := s.view.Do, (*evm.Machine).Run
+	do := s.view.Do
 	if s.args.TraceTransfers {
-		do, run = s.view.DoTraced, (*evm.Machine).RunLoggingTransfers
+		do = s.view.DoTraced
 	}
 	result, err := s.withTrueNonces(ctx, s.base.Position, s.changes, func() (*evm.Result, error) {
 		return do(ctx, evm.EnvOf(&s.place), func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-			return run(machine, env, &message, Overridden{state, s.changes})
+			if s.args.TraceTransfers {
+				return machine.RunLoggingTransfers(env, &message, Overridden{state, s.changes})
+			}
+			return s.changes.run(machine, env, &message, state)
 		})
 	})
 	switch {
@@ -206,6 +209,9 @@ func (s *simulator) call(ctx context.Context, args *txArgs) error {
 		return jsonrpc.Errorf(ethapi.CodeOverLimit, "the calls return more than %d bytes", limits.ListBytes/4)
 	}
 	if err := s.reserve(ctx, simulatedCallBytes+chain.ReceiptBytes(result.Output, result.Logs)); err != nil {
+		return err
+	}
+	if err := share.Reserve(ctx, changedBytes(result)); err != nil {
 		return err
 	}
 	s.changes.apply(&message, result)
