@@ -541,6 +541,13 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
 | [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
 | [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
+| [615](bug-615-an-old-trace-was-null.md) | An old transaction's trace by `erc7562Tracer` was `null` | fixed |
+| [617, 618](bug-617-a-forgotten-delegation.md) | A sponsored wallet was refused after a gateway's restart, and later nonces took a voucher from the first | fixed |
+| [620](bug-620-another-accounts-balance.md) | A refusal gave an authority's balance as the sender's | fixed |
+| [621](bug-621-a-streamed-trace-ignored-an-option.md) | A streamed trace ignored `onlyTopCall` | fixed |
+| [622](bug-622-the-streams-of-a-batch.md) | One batch of traces took a gateway past 2 GB | fixed |
+| [623](bug-623-estimates-held-memory.md) | Estimates, simulations and access lists held memory that no limit counted | fixed |
+| [624](bug-624-a-call-turned-traces-off.md) | One `eth_call` turned compiled traces off, and paged the operator | fixed |
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |

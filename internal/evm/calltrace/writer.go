@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -31,8 +32,10 @@ type Writer struct {
 	Failed, WillFail []bool
 	FirstLog         uint64 // the index in its block of the run's first log
 
-	gasLimit uint64
-	open     []openCall
+	gasLimit    uint64
+	open        []openCall
+	onlyTopCall bool
+	hidden      int // the open calls that onlyTopCall leaves out
 }
 
 type openCall struct {
@@ -44,12 +47,16 @@ type openCall struct {
 	logs     []byte // as JSON, each after a comma. Gas bounds them
 }
 
+// Options are those of callTracer.
+type Options struct{ OnlyTopCall, WithLog bool }
+
 // Hooks returns those for one run.
-func (w *Writer) Hooks(withLog bool) *tracing.Hooks {
+func (w *Writer) Hooks(options Options) *tracing.Hooks {
+	w.onlyTopCall = options.OnlyTopCall
 	hooks := &tracing.Hooks{OnEnter: w.enter, OnExit: w.exit}
 	hooks.OnTxStart = func(_ *tracing.VMContext, tx *types.Transaction, _ common.Address) { w.gasLimit = tx.Gas() }
 	hooks.OnTxEnd = func(receipt *types.Receipt, _ error) { w.close(receipt.GasUsed) }
-	if withLog {
+	if options.WithLog {
 		hooks.OnLog = w.log
 	}
 	return hooks
@@ -76,6 +83,10 @@ func (w *Writer) writeData(field string, data []byte) {
 }
 
 func (w *Writer) enter(depth int, kind byte, from, to common.Address, input []byte, gas uint64, value *big.Int) {
+	if w.onlyTopCall && depth > 0 {
+		w.hidden++
+		return
+	}
 	call := openCall{number: len(w.Failed), kind: vm.OpCode(kind), to: to, isUndone: w.WillFail != nil && w.WillFail[len(w.Failed)]}
 	b := make([]byte, 0, usualBytes)
 	if depth == 0 {
@@ -98,7 +109,7 @@ func (w *Writer) enter(depth int, kind byte, from, to common.Address, input []by
 }
 
 func (w *Writer) log(log *types.Log) {
-	if call := &w.open[len(w.open)-1]; !call.isUndone {
+	if call := &w.open[len(w.open)-1]; !call.isUndone && w.hidden == 0 {
 		topics, _ := json.Marshal(log.Topics) // hashes encode
 		b := appendBytes(append(call.logs, `,{"address":`...), log.Address[:])
 		b = appendBytes(append(append(append(b, `,"topics":`...), topics...), `,"data":`...), log.Data)
@@ -108,8 +119,12 @@ func (w *Writer) log(log *types.Log) {
 }
 
 func (w *Writer) exit(depth int, output []byte, gasUsed uint64, err error, _ bool) {
-	call := w.open[len(w.open)-1]
-	w.open, w.Failed[call.number] = w.open[:len(w.open)-1], err != nil
+	if w.hidden > 0 {
+		w.hidden--
+		return
+	}
+	call := w.open[depth]
+	w.open, w.Failed[call.number] = slices.Delete(w.open, depth, depth+1), err != nil // which lets go of its logs
 	b := make([]byte, 0, usualBytes)
 	if call.calls > 0 {
 		b = append(b, ']')

@@ -2,6 +2,7 @@ package dryrun
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,10 +28,13 @@ const (
 	accessBytes, logBytes = 128, 256
 )
 
+// errAborted ends a run that was refused an input, but not by its view. No other round would get further.
+var errAborted = errors.New("the run needs state that this gateway can't get")
+
 // A Run runs the EVM once, with the machine, block and state that it is given.
 type Run func(*evm.Machine, evm.Env, evm.State) *evm.Result
 
-// Do calls run, again and again, until everything that it read was confirmed. Only the last call counts.
+// Do calls run, again and again, until everything that it read was confirmed. Only the last call counts, and that was not aborted.
 func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error) {
 	c := &call{ctx: ctx, view: v, client: v.runner.cores.join(identity.Of(ctx))}
 	defer v.runner.cores.leave(c.client)
@@ -53,6 +57,8 @@ func (v *View) Do(ctx context.Context, env evm.Env, run Run) (*evm.Result, error
 			v.slow = true
 		case v.allowed < 0:
 			v.bolder++
+		case result != nil && result.Aborted:
+			return nil, errAborted
 		case result != nil:
 			return result, nil
 		}

@@ -16,11 +16,12 @@ import (
 // streamTimeout bounds a whole reply that is streamed. Each of its parts has readTimeout.
 const streamTimeout = 10 * time.Minute
 
-// streamBytes is about what a stream keeps between its parts, besides its call's arguments.
+// streamBytes is about what a stream keeps until its first part, besides its call's arguments.
 const streamBytes = 4 << 10
 
 // A Stream makes a result that is too large to hold. Each call appends the next part of its JSON, and says whether more follows.
 // A part is charged and bounded like a whole reply, and is written before the next is made.
+// All the streams of a batch wait until the reply begins. So before its first part a stream may keep only its arguments, and nothing that was fetched or run.
 type Stream func(ctx context.Context, b []byte) (_ []byte, more bool, _ error)
 
 type streamKey struct{}
@@ -110,7 +111,9 @@ func (e *exchange) respond(w http.ResponseWriter, r *http.Request, reply []byte)
 		for isFirst, more := true, c != nil; more && out.err == nil; isFirst = false {
 			more = e.writePart(ctx, c, isFirst, out)
 		}
-		reply = after
+		if reply = after; c != nil {
+			c.next = nil // what it has kept since its first part
+		}
 	}
 	if out.close(); out.err != nil {
 		panic(http.ErrAbortHandler)

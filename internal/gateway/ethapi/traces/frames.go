@@ -59,8 +59,12 @@ func (b Replayer) newFrameList(format calltrace.Format, from cursor, transaction
 }
 
 // reply returns the whole list or, if that is too large for a reply, has it streamed.
-func (l frameList) reply(ctx context.Context) (text json.RawMessage, _ error) {
+func (l frameList) reply(ctx context.Context) (json.RawMessage, error) {
 	jsonrpc.OrStream(ctx, new(l).appendPart)
+	return l.whole(ctx)
+}
+
+func (l frameList) whole(ctx context.Context) (text json.RawMessage, _ error) {
 	l.isWhole = true
 	room, firstBlock, traced := min(limits.ListBytes, l.Limits.ReplyBytes), l.at.block, 0
 	err := l.walk(ctx, l.at, func(transactions []protocol.Summary) (err error) {
@@ -176,17 +180,22 @@ func (r *replay) frames(ctx context.Context, selection calltrace.Selection) (_ [
 
 // ListFrames lists all of one transaction's. It returns errNoTransaction if there is no receipt.
 func (b Replayer) ListFrames(ctx context.Context, format calltrace.Format, hash common.Hash) (json.RawMessage, error) {
+	listOf := func(of *protocol.Summary) *frameList {
+		return new(b.newFrameList(format, cursor{}, func(_ context.Context, from cursor, do func([]protocol.Summary) error) error {
+			if from.index > 0 {
+				return nil
+			}
+			return do([]protocol.Summary{*of})
+		}))
+	}
+	jsonrpc.OrStream(ctx, b.streamSaved(hash, func(_ context.Context, of *protocol.Summary) (jsonrpc.Stream, error) {
+		return listOf(of).appendPart, nil
+	}))
 	of, err := b.saved(ctx, hash)
 	if err != nil {
 		return nil, err
 	}
-	list := b.newFrameList(format, cursor{}, func(_ context.Context, from cursor, do func([]protocol.Summary) error) error {
-		if from.index > 0 {
-			return nil
-		}
-		return do([]protocol.Summary{*of})
-	})
-	return ethapi.ReadState(ctx, b.Backend, &ethapi.BlockRef{Kind: ethapi.ByNumber, Value: of.Place.Block}, func() (json.RawMessage, error) { return list.reply(ctx) })
+	return ethapi.ReadState(ctx, b.Backend, blockOf(of), func() (json.RawMessage, error) { return listOf(of).whole(ctx) })
 }
 
 // FindFrames returns some frames of a transaction, without their data. Gas must bound those that are wanted to some thousands.

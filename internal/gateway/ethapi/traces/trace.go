@@ -29,7 +29,7 @@ import (
 	"weft.dev/weft/internal/platform/rpc"
 )
 
-const prestateTracer = "prestateTracer"
+const callTracer, prestateTracer = "callTracer", "prestateTracer"
 
 type traceConfig struct {
 	logger.Config
@@ -71,25 +71,25 @@ type replay struct {
 	// codeBytes is how much code its last traced run loaded.
 	codeBytes int
 	took      time.Duration // that run
-	sealed    evm.State     // from history, in place of the view, once hosts have pruned that
+	sealed    evm.State     // from history, once hosts have pruned the view's state
 }
 
 // TraceTransaction replays a transaction on the state just before its position.
 func (d debug) TraceTransaction(ctx context.Context, hash common.Hash, config *traceConfig) (json.RawMessage, error) {
+	if config != nil && config.Tracer == callTracer {
+		jsonrpc.OrStream(ctx, d.streamSaved(hash, func(ctx context.Context, of *protocol.Summary) (jsonrpc.Stream, error) {
+			return d.streamTrace(ctx, *of, config)
+		}))
+	}
 	of, r, err := d.replaySaved(ctx, hash, config)
 	if err != nil {
 		return nil, err
 	}
-	trace, err := d.trace(ctx, r)
-	if !r.config.isStreamable(err) || !jsonrpc.MayStream(ctx) {
-		return trace, err
+	trace, err := ethapi.ReadState(ctx, d.Backend, blockOf(of), func() (json.RawMessage, error) { return d.trace(ctx, r) })
+	if r.config.isStreamable(err) && jsonrpc.MayStream(ctx) {
+		return nil, share.LimitError{Bytes: limits.TraceBytes}
 	}
-	stream, err := d.streamTrace(ctx, *of, r.config)
-	if err != nil {
-		return nil, err
-	}
-	jsonrpc.OrStream(ctx, stream)
-	return nil, share.LimitError{Bytes: limits.TraceBytes}
+	return trace, err
 }
 
 func (d debug) TraceCall(ctx context.Context, args calls.Args, at *ethapi.BlockRef, config *traceConfig) (json.RawMessage, error) {
@@ -131,13 +131,17 @@ func (b Replayer) saved(ctx context.Context, hash common.Hash) (*protocol.Summar
 	return &protocol.Summary{Place: *found.Place, Hash: hash, Sender: found.Tx.From, Raw: found.Tx.Raw, Delegations: found.Tx.Delegations}, nil
 }
 
+func blockOf(of *protocol.Summary) *ethapi.BlockRef {
+	return &ethapi.BlockRef{Kind: ethapi.ByNumber, Value: of.Place.Block}
+}
+
 // replaySaved returns once the client has paid for its earlier reads.
 func (b Replayer) replaySaved(ctx context.Context, hash common.Hash, config *traceConfig) (*protocol.Summary, *replay, error) {
 	of, err := b.saved(ctx, hash)
 	if err != nil {
 		return nil, nil, err
 	}
-	r, err := ethapi.ReadState(ctx, b.Backend, &ethapi.BlockRef{Kind: ethapi.ByNumber, Value: of.Place.Block}, func() (*replay, error) { return b.replayOf(ctx, of, config) })
+	r, err := ethapi.ReadState(ctx, b.Backend, blockOf(of), func() (*replay, error) { return b.replayOf(ctx, of, config) })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -147,7 +151,7 @@ func (b Replayer) replaySaved(ctx context.Context, hash common.Hash, config *tra
 // observe runs a saved transaction under hooks that are made anew for each run. Only the last run counts.
 func (r *replay) observe(ctx context.Context, newHooks func() *tracing.Hooks) error {
 	result, err := r.View.DoTraced(ctx, r.Env, func(machine *evm.Machine, env evm.Env, state evm.State) *evm.Result {
-		return machine.Trace(env, &r.Message, cmp.Or(r.sealed, state), newHooks())
+		return machine.Trace(env, &r.Message, r.over(state), newHooks())
 	})
 	if err != nil {
 		return err
@@ -186,6 +190,32 @@ func (b Replayer) replayOf(ctx context.Context, of *protocol.Summary, config *tr
 	}
 	r.sealed, err = b.Chain.SealedState(ctx, place.Position, b.Runner.Codes())
 	return r, err
+}
+
+// over returns the state for a replay's run, given its view's.
+func (r *replay) over(viewed evm.State) evm.State {
+	if r.sealed == nil {
+		return viewed
+	}
+	return sealedFirst{r.sealed, viewed}
+}
+
+// sealedFirst asks the hosts for what history lacks, which is whatever the entry did not claim. A tracer may look at that, as at
+// the slot of an opcode that ran out of gas. Only an archive host still has it. The others give the error for pruned state.
+type sealedFirst struct{ sealed, viewed evm.State }
+
+func (s sealedFirst) Get(k entry.Key) (common.Hash, bool) {
+	if value, ok := s.sealed.Get(k); ok {
+		return value, true
+	}
+	return s.viewed.Get(k)
+}
+
+func (s sealedFirst) Code(address common.Address, hash common.Hash) ([]byte, bool) {
+	if code, ok := s.sealed.Code(address, hash); ok {
+		return code, true
+	}
+	return s.viewed.Code(address, hash)
 }
 
 // emptyState is enough for a system transaction, which uses no state.
@@ -284,11 +314,9 @@ func (b Replayer) runTraced(ctx context.Context, r *replay, ran func(*tracers.Tr
 		if tracer, invalid = b.newTracer(r); invalid != nil {
 			return new(evm.Result)
 		}
-		if r.codeBytes = 0; r.sealed != nil {
-			state = r.sealed
-		}
+		r.codeBytes = 0
 		began := time.Now()
-		result := machine.Trace(env, &r.Message, countingCode{calls.Overridden{State: state, Overrides: r.Overrides}, &r.codeBytes}, tracer.Hooks)
+		result := machine.Trace(env, &r.Message, countingCode{calls.Overridden{State: r.over(state), Overrides: r.Overrides}, &r.codeBytes}, tracer.Hooks)
 		r.took = time.Since(began)
 		ran(tracer, result)
 		return result
@@ -308,7 +336,7 @@ func (b Replayer) newTracer(r *replay) (*tracers.Tracer, error) {
 	switch config.Tracer {
 	case "":
 		return opcodeTracer(config.Config), nil
-	case "callTracer", "flatCallTracer", calltrace.ERC7562:
+	case callTracer, "flatCallTracer", calltrace.ERC7562:
 		tracer, err := tracers.DefaultDirectory.New(config.Tracer, origin, config.TracerConfig, evm.ChainConfig(b.ChainID))
 		if config.Tracer == calltrace.ERC7562 {
 			err = cmp.Or(err, calltrace.CheckERC7562(config.TracerConfig))

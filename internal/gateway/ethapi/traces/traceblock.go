@@ -18,6 +18,7 @@ import (
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/model/limits"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/rpc"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 type transactionTrace struct {
 	TxHash common.Hash     `json:"txHash"`
 	Result json.RawMessage `json:"result,omitempty"`
-	Error  string          `json:"error,omitempty"` // it is over a limit, which must not hide the rest of the block
+	Error  string          `json:"error,omitempty"` // it is over a limit or needs pruned state, which must not hide the rest of the block
 
 	isStreamable bool // in place of that error
 }
@@ -103,6 +104,8 @@ func (d debug) traceAll(ctx context.Context, transactions []protocol.Summary, co
 		}
 		if over, ok := errors.AsType[*jsonrpc.Error](err); ok && over.Code == jsonrpc.LimitExceeded {
 			traces[i].Error, traces[i].isStreamable, err = over.Message, replays[i].config.isStreamable(err), nil
+		} else if rpc.CodeOf(err) == rpc.Pruned {
+			traces[i].Error, err = err.Error(), nil
 		}
 		return err
 	})

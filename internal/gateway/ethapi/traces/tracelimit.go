@@ -48,7 +48,7 @@ func opcodeTracer(options logger.Config) *tracers.Tracer {
 // boundCalls keeps from a tracer of calls all that follows once its trace would be too large.
 // Gas does not bound that: each call may have the same megabyte as its input.
 func boundCalls(tracer *tracers.Tracer, config *traceConfig) *tracers.Tracer {
-	var options struct{ OnlyTopCall, WithLog bool }
+	var options calltrace.Options
 	nested := config.Tracer != "flatCallTracer"
 	if nested {
 		_ = json.Unmarshal(config.TracerConfig, &options) // the tracer has checked them, if there are any

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
 
 	"weft.dev/weft/internal/evm/calltrace"
@@ -20,13 +21,34 @@ var errStreamTooLarge = jsonrpc.Errorf(jsonrpc.LimitExceeded, `trace too large: 
 
 // isStreamable reports whether the trace of a saved transaction has failed for its size, and streamTrace may do better.
 func (c *traceConfig) isStreamable(failure error) bool {
-	return failure == errCallsTooLarge && c.Tracer == "callTracer"
+	return failure == errCallsTooLarge && c.Tracer == callTracer
+}
+
+// streamSaved keeps only a transaction's hash until its first part, since a batch may have a thousand streams that wait.
+func (b Replayer) streamSaved(hash common.Hash, begin func(context.Context, *protocol.Summary) (jsonrpc.Stream, error)) jsonrpc.Stream {
+	var begun jsonrpc.Stream
+	return func(ctx context.Context, out []byte) ([]byte, bool, error) {
+		if begun == nil {
+			of, err := b.saved(ctx, hash)
+			if err != nil {
+				return nil, false, err
+			}
+			if begun, err = begin(ctx, of); err != nil {
+				return nil, false, err
+			}
+			share.Unreserve(ctx) // the receipt, and the state of any run so far
+		}
+		return begun(ctx, out)
+	}
 }
 
 // streamTrace streams what callTracer would make of a saved transaction. go-ethereum's tracer holds every call until the end.
 // So this runs the transaction once to measure its trace, and once more for each part, of which alone it keeps the text.
 func (b Replayer) streamTrace(ctx context.Context, of protocol.Summary, config *traceConfig) (jsonrpc.Stream, error) {
-	var options struct{ WithLog bool }
+	if _, err := b.newTracer(&replay{config: config}); err != nil {
+		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
+	}
+	var options calltrace.Options
 	_ = json.Unmarshal(config.TracerConfig, &options) // callTracer has checked them, if there are any
 	run := func(ctx context.Context, begin calltrace.Writer) (w calltrace.Writer, _ error) {
 		r, err := b.replayOf(ctx, &of, config)
@@ -36,7 +58,7 @@ func (b Replayer) streamTrace(ctx context.Context, of protocol.Summary, config *
 		err = r.observe(ctx, func() *tracing.Hooks {
 			w = begin
 			w.FirstLog = r.firstLog
-			return w.Hooks(options.WithLog)
+			return w.Hooks(options)
 		})
 		return w, err
 	}
@@ -47,10 +69,10 @@ func (b Replayer) streamTrace(ctx context.Context, of protocol.Summary, config *
 	if whole.Length > mostStreamedTraceBytes {
 		return nil, errStreamTooLarge
 	}
-	start := 0
+	start, length, failed := 0, whole.Length, whole.Failed
 	return func(ctx context.Context, out []byte) ([]byte, bool, error) {
-		part, err := run(ctx, calltrace.Writer{Text: out, Start: start, End: start + 2*b.PartBytes(), WillFail: whole.Failed})
+		part, err := run(ctx, calltrace.Writer{Text: out, Start: start, End: start + 2*b.PartBytes(), WillFail: failed})
 		start = part.End
-		return part.Text, start < whole.Length, err
+		return part.Text, start < length, err
 	}, nil
 }

@@ -74,7 +74,14 @@ func TestSoIsThatOfATransactionThatFailedForItsCodes(t *testing.T) {
 }
 
 func compareTraces(t *testing.T, r *rand.Rand, machine *evm.Machine, env evm.Env, msg *evm.Message, state evm.State) {
-	tracer, err := tracers.DefaultDirectory.New("callTracer", new(tracers.Context), []byte(`{"withLog":true}`), evm.ChainConfig(1))
+	for _, options := range []calltrace.Options{{WithLog: true}, {WithLog: true, OnlyTopCall: true}} {
+		compareTracesWith(t, options, r, machine, env, msg, state)
+	}
+}
+
+func compareTracesWith(t *testing.T, options calltrace.Options, r *rand.Rand, machine *evm.Machine, env evm.Env, msg *evm.Message, state evm.State) {
+	config, _ := json.Marshal(options)
+	tracer, err := tracers.DefaultDirectory.New(callTracer, new(tracers.Context), config, evm.ChainConfig(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,10 +89,10 @@ func compareTraces(t *testing.T, r *rand.Rand, machine *evm.Machine, env evm.Env
 	theirs, _ := tracer.GetResult()
 
 	whole, ours := calltrace.Writer{FirstLog: 5}, []byte(nil)
-	machine.Trace(env, msg, state, whole.Hooks(true))
+	machine.Trace(env, msg, state, whole.Hooks(options))
 	for start := 0; start < whole.Length; {
 		part := calltrace.Writer{Text: ours, Start: start, End: start + 1 + r.IntN(whole.Length/4), WillFail: whole.Failed, FirstLog: 5}
-		machine.Trace(env, msg, state, part.Hooks(true))
+		machine.Trace(env, msg, state, part.Hooks(options))
 		ours, start = part.Text, part.End
 	}
 	var got, want any
