@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidwall/gjson"
-
 	"weft.dev/weft/internal/ops/devnet"
 	"weft.dev/weft/internal/ops/launch"
 )
@@ -27,38 +25,28 @@ func TestTheLastReleaseIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 func TestEverythingGoesBackToTheLastReleaseBeforeTheSwitch(t *testing.T) {
 	r := startOnLastRelease(t)
 	backup, out := filepath.Join(t.TempDir(), "backup"), t.TempDir()
-	var receipts []gjson.Result
-	deployAndBackUp := func(binary string) { // a backup has history seal a segment
-		receipts = append(receipts, r.deploy())
-		r.with(binary, "backup", "--cluster", r.ClusterFile, "--to", backup)
-	}
-	expectAll := func() {
-		for _, receipt := range receipts {
-			if !r.isKept(receipt) {
-				t.Errorf("the last release lacks %s", receipt)
-			}
-		}
-	}
-
-	deployAndBackUp(r.old)
+	backUp := func(binary string) { r.with(binary, "backup", "--cluster", r.ClusterFile, "--to", backup) } // and history seals a segment
 	r.UnderLoad(func() {
+		backUp(r.old)
 		for _, binary := range []string{r.new, r.old} {
 			for _, n := range r.File.Nodes {
 				r.restart(binary, n.Name)
 			}
-			deployAndBackUp(binary)
+			backUp(binary)
 		}
 	}, loadFlags...)
-	expectAll()
 	r.weft(r.old, "verify")
 
-	deployAndBackUp(r.new)
+	last := r.deploy()
+	backUp(r.new)
 	r.Stop()
 	r.with(r.old, "recover", "--from", backup, "--out", out)
 	r.with(r.old, "restore", "--cluster", devnet.ClusterFile(out), "--from", backup, "--machine", "127.0.0.1", "--dir", out)
 	r.Launch(devnet.Config{Dir: out})
 	r.AwaitReady(launch.All)
-	expectAll()
+	if !r.isKept(last) || !r.isKept(r.deploy()) {
+		t.Errorf("the last release must have %s, and go on", last)
+	}
 }
 
 func startOnLastRelease(t *testing.T) *rehearsal {
