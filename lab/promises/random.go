@@ -50,7 +50,7 @@ var (
 			s.strike(minor(hosts[0]), terminated, 0) // so that the copy has a whole state
 			s.copyDisks(hosts[0])
 			s.rest(0.3 + s.r.Float64()/2)
-			s.staleHost(g, hosts, s.r.IntN(3) == 0, pick(s.r, []launch.Action{launch.Kill, launch.Kill, launch.Pause}), 1+s.r.Float64())
+			s.staleHost(g, hosts, s.r.IntN(3) == 0, pick(s.r, []launch.Action{launch.Kill, launch.Kill, launch.Pause}), awaitsReplicas+1+s.r.Float64())
 		},
 	}
 	// These take longer. Unless they are asked for, a run of four rounds or more ends with a lasting fault, and half of those with a procedure.
