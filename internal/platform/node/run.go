@@ -54,7 +54,7 @@ func Prepare(ctx context.Context, clusterFile, name, dir string) (Config, error)
 	if err != nil {
 		return Config{}, err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	log := slog.New(slog.NewTextHandler(newLogWriter(os.Stderr), &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
 	process.Tune(ctx, self, file)
 	interrupted, _ := signal.NotifyContext(context.Background(), os.Interrupt) // for as long as the process lives
