@@ -17,7 +17,7 @@ import (
 // Submit saves a signed transaction, in the name of a dev network's first gateway, with an attempt that claims no key.
 // That is sure to be void. The gateway that is next sent the transaction, or else the one that adopts it, makes another.
 //
-// The transaction must have its sender's next nonce.
+// The transaction must have its sender's next nonce. Its authorizations must be valid, and its sender must never have delegated.
 func Submit(ctx context.Context, clusterFile string, raw []byte) error {
 	return SubmitFor(ctx, clusterFile, "", raw)
 }
@@ -33,14 +33,6 @@ func SubmitBy(ctx context.Context, clusterFile string, deadline entry.Deadline, 
 }
 
 func submit(ctx context.Context, clusterFile string, s protocol.Submission, raw []byte) error {
-	tx := new(types.Transaction)
-	if err := tx.UnmarshalBinary(raw); err != nil {
-		return err
-	}
-	sender, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
-	if err != nil {
-		return err
-	}
 	file, err := cluster.Load(clusterFile)
 	if err != nil {
 		return err
@@ -52,8 +44,20 @@ func submit(ctx context.Context, clusterFile string, s protocol.Submission, raw 
 	}
 	network := peers.New(file, name, identity)
 	defer network.Close()
+	return SubmitAs(ctx, network, name, s, raw)
+}
 
-	s.Attempt = entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw}
+// SubmitAs is Submit through a gateway's view of the network. It fills in the submission's attempt.
+func SubmitAs(ctx context.Context, network *peers.Network, name string, s protocol.Submission, raw []byte) error {
+	tx := new(types.Transaction)
+	if err := tx.UnmarshalBinary(raw); err != nil {
+		return err
+	}
+	sender, err := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)
+	if err != nil {
+		return err
+	}
+	s.Attempt = entry.Attempt{Hash: tx.Hash(), Sender: sender, Nonce: tx.Nonce(), Raw: raw, Delegations: delegationsOf(tx)}
 	request := &protocol.SubmitRequest{Gateway: name, Submissions: []protocol.Submission{s}}
 	reply, _, err := peers.AskLeader(ctx, network, protocol.Submit, request)
 	if err != nil {
@@ -64,4 +68,13 @@ func submit(ctx context.Context, clusterFile string, s protocol.Submission, raw 
 		return fmt.Errorf("the sequencer turned the attempt down with status %d", status)
 	}
 	return nil
+}
+
+func delegationsOf(tx *types.Transaction) entry.Delegations {
+	var list []entry.Authorization
+	for _, one := range tx.SetCodeAuthorizations() {
+		authority, err := one.Authority()
+		list = append(list, entry.Authorization{Authority: authority, Nonce: one.Nonce, Valid: err == nil})
+	}
+	return entry.NewDelegations(false, list)
 }

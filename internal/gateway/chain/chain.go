@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -140,35 +139,6 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 		return Point{}, err
 	}
 	return Point{p, block.Number, block.Time, block.Ancestry}, nil
-}
-
-// Sent counts an address's transactions up to a position. next is the first
-// nonce that has no attempt at all or, if the position has been pruned, none that ran by then.
-func (c *Chain) Sent(ctx context.Context, head Head, address common.Address, at entry.Position) (sent, next uint64, err error) {
-	request := &protocol.SenderRequest{Seq: head.Seq, Address: address, At: at}
-	sender, err := c.countSent(ctx, request)
-	if err != nil {
-		return 0, 0, err
-	}
-	if _, err := c.fillVerdicts(ctx, sender.Unsettled); err != nil {
-		return 0, 0, err
-	}
-	sent = sender.Nonce
-	for _, s := range sender.Unsettled {
-		if s.Verdict != entry.Void {
-			sent = max(sent, s.Nonce+1)
-		}
-	}
-	return sent, max(sent, sender.Pending), nil
-}
-
-// IsUnused reports whether no saved attempt has been sent from an address, or may have created a contract there.
-func (c *Chain) IsUnused(ctx context.Context, address common.Address) (bool, error) {
-	reply, err := inTurn(ctx, c.lookups, protocol.Nonces, func(ctx context.Context) (*protocol.NoncesReply, time.Duration, error) {
-		reply, _, err := peers.AskLeader(ctx, c.network, protocol.Nonces, &protocol.NoncesRequest{Senders: []common.Address{address}})
-		return reply, RequestCost, err
-	})
-	return err == nil && reply.Nonces[0].Free == 0, err
 }
 
 // Attempts returns a transaction's attempts, oldest first. All but the last are void.

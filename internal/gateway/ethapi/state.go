@@ -105,14 +105,12 @@ func (e Eth) GetTransactionCount(ctx context.Context, address common.Address, r 
 
 // NonceOf asks an address's group only if it has never sent, and may be a contract. A new account's first transaction must not wait for that group.
 func (b *Backend) NonceOf(ctx context.Context, head chain.Head, at entry.Position, address common.Address, pending bool) (uint64, error) {
-	sent, next, err := b.Chain.Sent(ctx, head, address, at)
-	switch {
+	switch sent, tried, err := b.Chain.Sent(ctx, head, address, at); {
 	case err != nil:
 		return 0, err
-	case pending:
-		sent = next
-	}
-	if next > 0 {
+	case tried > 0 && pending:
+		return b.Chain.Pending(ctx, address, sent, tried)
+	case tried > 0:
 		return sent, nil
 	}
 	if at >= head.Position {

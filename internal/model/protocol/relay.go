@@ -297,7 +297,7 @@ type SenderRequest struct {
 type SenderReply struct {
 	Nonce      uint64
 	Unsettled  []Summary
-	Pending    uint64 // the first nonce that has no attempt at all in the relay's log
+	Pending    uint64 // the first nonce that has no attempt at all in the relay's log. A void authorization counts, though its nonce may stay free
 	WorkMicros int64  // that a relay or history took to find this
 }
 

@@ -1,0 +1,116 @@
+package roles_test
+
+import (
+	"crypto/ecdsa"
+	"encoding/json"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/ops/roles"
+	"weft.dev/weft/internal/ops/roles/rolestest"
+	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node/nodetest"
+	"weft.dev/weft/lab/mispredict"
+)
+
+// A reader is a client of a network's first gateway.
+type reader struct {
+	*nodetest.Cluster
+	*rpc.Client
+	t *testing.T
+}
+
+func startReader(t *testing.T, shape cluster.Shape) *reader {
+	r := &reader{Cluster: rolestest.Start(t, shape), t: t}
+	r.connect()
+	return r
+}
+
+func (r *reader) connect() {
+	var err error
+	r.Client, err = clocktest.DialRPC("ws://" + r.File.WithRole(cluster.Gateway)[0].RPC)
+	must(r.t, err)
+	r.t.Cleanup(r.Client.Close)
+}
+
+func (r *reader) stopAll(role cluster.Role) {
+	for _, n := range r.File.WithRole(role) {
+		r.Stop(n.Name)
+	}
+}
+
+func (r *reader) restartGateway() {
+	r.Stop("gateway-0")
+	for env := r.Start("gateway-0", roles.Run); env.NotReady() != ""; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	r.connect()
+}
+
+func (r *reader) get(method string, params ...any) gjson.Result {
+	r.t.Helper()
+	var result json.RawMessage
+	if err := r.Call(&result, method, params...); err != nil {
+		r.t.Fatalf("%s: %v", method, err)
+	}
+	return gjson.ParseBytes(result)
+}
+
+func (r *reader) sign(key *ecdsa.PrivateKey, tx types.TxData) hexutil.Bytes {
+	raw, err := types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), tx).MarshalBinary()
+	must(r.t, err)
+	return raw
+}
+
+// saveVoid gives a transaction an attempt that is void.
+func (r *reader) saveVoid(raw []byte, deadline entry.Deadline) {
+	must(r.t, mispredict.SubmitAs(r.t.Context(), r.Dial("gateway-0"), "gateway-0", protocol.Submission{Deadline: deadline}, raw))
+}
+
+func addressOf(key *ecdsa.PrivateKey) common.Address { return crypto.PubkeyToAddress(key.PublicKey) }
+
+// Bug 612.
+func TestThePendingNonceCountsNoAuthorizationThatHasExpired(t *testing.T) {
+	if clocktest.Run(t, TestThePendingNonceCountsNoAuthorizationThatHasExpired) {
+		return
+	}
+	r, sponsor, wallet := startReader(t, cluster.Shape{Gateways: 1}), cluster.DevKeys()[0], cluster.DevKeys()[1]
+	expect := func(key *ecdsa.PrivateKey, latest, pending string) {
+		t.Helper()
+		for tag, want := range map[string]string{"latest": latest, "pending": pending} {
+			if got := r.get("eth_getTransactionCount", addressOf(key), tag).Str; got != want {
+				t.Errorf("the %s nonce is %s, and not %s", tag, got, want)
+			}
+		}
+	}
+	authorize := func(key *ecdsa.PrivateKey, nonce uint64) types.SetCodeAuthorization {
+		signed, err := types.SignSetCode(key, types.SetCodeAuthorization{Address: common.Address{0xde}, Nonce: nonce})
+		must(t, err)
+		return signed
+	}
+	list := []types.SetCodeAuthorization{authorize(wallet, 0), authorize(wallet, 1), authorize(sponsor, 1)}
+	raw := r.sign(sponsor, &types.SetCodeTx{To: common.Address{1}, Gas: 200_000, AuthList: list})
+	r.saveVoid(raw, entry.Deadline{Block: common.HexToHash(r.get("eth_blockNumber").Str).Big().Uint64() + 3})
+	expect(sponsor, "0x0", "0x1")
+
+	time.Sleep(500 * time.Millisecond)
+	if receipt := r.get("eth_sendRawTransactionSync", raw); !receipt.Get("expired").Bool() {
+		t.Fatalf("it has not expired: %s", receipt)
+	}
+	expect(sponsor, "0x1", "0x1")
+	expect(wallet, "0x0", "0x0")
+
+	r.saveVoid(r.sign(wallet, &types.LegacyTx{To: &common.Address{1}, Gas: 21_000}), entry.Deadline{})
+	expect(wallet, "0x0", "0x1")
+}
