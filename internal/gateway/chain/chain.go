@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -27,6 +28,8 @@ const (
 	slowPatience = 10 * peers.Patience
 	// askedAtOnce bounds the questions that one read has open.
 	askedAtOnce = 256
+	// verdictWait is how long Verdict waits for an outcome.
+	verdictWait = 500 * time.Millisecond
 )
 
 // A Chain is safe for concurrent use.
@@ -176,6 +179,24 @@ func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry
 		return nil, nil, err
 	}
 	return last, outcome, nil
+}
+
+// Verdict returns an entry's, or 0 if it has none yet. If the outcome is slow to come, the entry's block says whether it is settled.
+func (c *Chain) Verdict(ctx context.Context, e *entry.Entry) (entry.Verdict, error) {
+	brief, cancel := context.WithTimeout(ctx, verdictWait)
+	defer cancel()
+	if outcome, err := c.Outcome(brief, e); err == nil {
+		return outcome.Verdict, nil
+	}
+	head, err := c.Head(ctx)
+	if err != nil {
+		return 0, err
+	}
+	block, err := c.describeInTurn(ctx, c.work, blocks{isOld(head, e.Block)}, &protocol.BlockRequest{Seq: head.Seq, Number: e.Block, Open: true, List: true})
+	if err != nil {
+		return 0, err
+	}
+	return block.Entries[e.Position-block.First].Verdict, nil
 }
 
 // Outcomes returns what keep makes of the outcome of each entry. It calls that for several at once, and not for a system transaction.

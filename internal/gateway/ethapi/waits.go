@@ -14,8 +14,8 @@ import (
 	"weft.dev/weft/internal/platform/health"
 )
 
-// outcomeWait is how long weft_status waits for the outcome of a saved transaction.
-const outcomeWait = 500 * time.Millisecond
+// logWait is how long weft_status waits for the log, if gateways have told it of waits.
+const logWait = time.Second
 
 type transactionStatus struct {
 	Status   string         `json:"status"` // "waiting", "committed", "reverted", "expired" or "unknown"
@@ -30,7 +30,7 @@ type wait struct {
 	Reason         string          `json:"reason"`
 	Group          *entry.Group    `json:"group,omitempty"`
 	Nonce          *hexutil.Uint64 `json:"nonce,omitempty"`
-	IsSaved        bool            `json:"saved"`
+	IsSaved        *bool           `json:"saved,omitempty"` // nil if the log is silent, and the gateway does not know
 	Gateway        string          `json:"gateway,omitempty"`
 	Ms             float64         `json:"ms,omitempty"`
 	TimestampMax   *hexutil.Uint64 `json:"timestampMax,omitempty"`
@@ -50,13 +50,12 @@ func newWait(gateway string, w *protocol.Wait) wait {
 		return new(hexutil.Uint64(bound - 1))
 	}
 	return wait{
-		For: w.For, Reason: w.Reason, Group: w.Group, Nonce: (*hexutil.Uint64)(w.Nonce), IsSaved: w.IsSaved, Gateway: gateway, Ms: float64(w.AgeMicros) / 1000,
+		For: w.For, Reason: w.Reason, Group: w.Group, Nonce: (*hexutil.Uint64)(w.Nonce), IsSaved: &w.IsSaved, Gateway: gateway, Ms: float64(w.AgeMicros) / 1000,
 		TimestampMax: lastBefore(w.Deadline.Time), BlockNumberMax: lastBefore(w.Deadline.Block),
 	}
 }
 
 // Status says what a transaction waits for, at whichever gateways have it, or else how it has ended and where its time went.
-// A wait needs no word from the log, which may be what it waits for. Only the receipt says that a transaction has ended.
 func (w weft) Status(ctx context.Context, hash common.Hash) (*transactionStatus, error) {
 	gateways := w.Network.WithRole(cluster.Gateway)
 	if err := w.Work.Pay(ctx, identity.Of(ctx), time.Duration(len(gateways))*protocol.TimelineCost); err != nil {
@@ -75,36 +74,59 @@ func (w weft) Status(ctx context.Context, hash common.Hash) (*transactionStatus,
 			}
 		}
 	}
-	if s.Waits != nil && s.Timeline == nil {
-		return s, nil
+	err := w.addFate(ctx, hash, s)
+	if s.Status == "waiting" {
+		s.Timeline = nil // which is an earlier copy's
 	}
-	return s, w.addFate(ctx, hash, s)
+	return s, err
 }
 
-// addFate goes by the log.
+// addFate goes by the log. What waits at a gateway may be a copy of a transaction that is saved, or has long ended.
 func (w weft) addFate(ctx context.Context, hash common.Hash, s *transactionStatus) error {
-	attempts, err := w.Chain.Attempts(ctx, hash)
-	if s.Waits = nil; len(attempts) == 0 {
+	lookup := ctx
+	if s.Waits != nil { // the log may be what they wait for
+		var cancel context.CancelFunc
+		lookup, cancel = context.WithTimeout(ctx, logWait)
+		defer cancel()
+	}
+	attempts, err := w.Chain.Attempts(lookup, hash)
+	switch {
+	case len(attempts) == 0 && s.Waits == nil:
 		s.Status = "unknown"
 		return err
+	case len(attempts) == 0:
+		for i := range s.Waits {
+			if err != nil && !*s.Waits[i].IsSaved {
+				s.Waits[i].IsSaved = nil
+			}
+		}
+		return nil
 	}
 	last := attempts[len(attempts)-1]
-	brief, cancel := context.WithTimeout(ctx, outcomeWait)
-	defer cancel()
-	switch outcome, err := w.Chain.Outcome(brief, last); {
-	case err != nil && brief.Err() == nil:
-		return err
+	switch verdict, err := w.Chain.Verdict(ctx, last); {
 	case err != nil:
-		s.Waits = []wait{{For: "outcome", Reason: "it has a position, and its hosts have yet to tell its outcome", IsSaved: true}}
-	case outcome.Verdict == entry.Void:
-		s.Waits = []wait{{For: "gateway", Reason: "its last attempt was void, and a gateway has yet to make the next", IsSaved: true}}
+		return err
+	case verdict == 0:
+		s.noteSaved(wait{For: "outcome", Reason: "it has a position, and its hosts have yet to tell its outcome"})
+	case verdict == entry.Void:
+		s.noteSaved(wait{For: "gateway", Reason: "its last attempt was void, and a gateway has yet to make the next"})
 	default:
 		w.Disclosures.Note(last.Position) // this tells as much as the receipt would
-		if s.Status, s.Position = verdictNames[outcome.Verdict], hexutil.Uint64(last.Position); last.Expired {
+		if s.Status, s.Position, s.Waits = verdictNames[verdict], hexutil.Uint64(last.Position), nil; last.Expired {
 			s.Status = "expired"
 		}
 	}
 	return nil
+}
+
+// noteSaved takes what the log says that a saved transaction waits for. A gateway that has it knows better.
+func (s *transactionStatus) noteSaved(byLog wait) {
+	if s.Waits == nil {
+		s.Waits = []wait{byLog}
+	}
+	for i := range s.Waits {
+		s.Waits[i].IsSaved = new(true)
+	}
 }
 
 // The rates of hotKeys and hotKey count attempts in a second.

@@ -114,3 +114,42 @@ func TestThePendingNonceCountsNoAuthorizationThatHasExpired(t *testing.T) {
 	r.saveVoid(r.sign(wallet, &types.LegacyTx{To: &common.Address{1}, Gas: 21_000}), entry.Deadline{})
 	expect(wallet, "0x0", "0x1")
 }
+
+// Bug 614.
+func TestATransactionThatHasEndedIsNeverSaidToWait(t *testing.T) {
+	if clocktest.Run(t, TestATransactionThatHasEndedIsNeverSaidToWait) {
+		return
+	}
+	r := startReader(t, cluster.Shape{Gateways: 1})
+	raw := r.sign(cluster.DevKeys()[0], &types.LegacyTx{To: &common.Address{1}, Gas: 21_000, Value: common.Big1})
+	position := r.get("eth_sendRawTransactionSync", raw).Get("position").Raw
+	expect := func(when string) {
+		if got := r.get("weft_status", crypto.Keccak256Hash(raw)); got.Get("[status,position,waits]").Raw != `["committed",`+position+`]` {
+			t.Errorf("%s, its status is %s", when, got)
+		}
+	}
+	time.Sleep(time.Second)
+	r.restartGateway()
+	r.stopAll(cluster.Host)
+	expect("with no host to give its outcome")
+	_ = r.Call(nil, "eth_sendRawTransactionSync", raw, 100) // the copy stays, whatever the answer
+	expect("while a copy waits")
+}
+
+func TestAStatusSaysThatATransactionIsNotSavedOnlyIfTheLogSaysSo(t *testing.T) {
+	if clocktest.Run(t, TestAStatusSaysThatATransactionIsNotSavedOnlyIfTheLogSaysSo) {
+		return
+	}
+	r := startReader(t, cluster.Shape{Gateways: 1})
+	r.stopAll(cluster.Host)
+	raw := r.sign(cluster.DevKeys()[0], &types.LegacyTx{To: &common.Address{1}, Gas: 21_000, Value: common.Big1})
+	_ = r.Call(nil, "eth_sendRawTransactionSync", raw, 100) // it times out
+	expect := func(want string) {
+		if got := r.get("weft_status", crypto.Keccak256Hash(raw)); got.Get("[status,waits.#,waits.0.saved]").Raw != want {
+			t.Errorf("its status is %s, and not %s", got, want)
+		}
+	}
+	expect(`["waiting",1,false]`)
+	r.stopAll(cluster.Sequencer)
+	expect(`["waiting",1]`)
+}
