@@ -94,8 +94,10 @@ func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) erro
 		}
 		if next >= firstNew {
 			first = max(first, firstNew)
-		} else if index, err = c.addressIndexWith(ctx, s, next); err != nil {
+		} else if index, ok, err = c.addressIndexWith(ctx, next); err != nil {
 			return err
+		} else if !ok {
+			return c.scan(ctx, s, p, next)
 		} else {
 			indexes = append(indexes, index)
 		}
@@ -113,9 +115,29 @@ func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) erro
 	if len(positions) > wanted {
 		positions, through = positions[:wanted], positions[wanted-1]
 	}
+	return c.look(ctx, p, positions, entry.Position(through))
+}
+
+// scan is extend without an index, within the segment that has the next position.
+func (c *Catalog) scan(ctx context.Context, s *contents, p *activityPage, next entry.Position) error {
+	ref, err := s.withPosition(next)
+	if err != nil {
+		return err
+	}
+	reach := entry.Position(stepPositions)
+	first, last := max(p.rest.First, ref.First, next-min(next, reach)), min(p.rest.Last, ref.Last, next+reach)
+	positions := consecutive(uint64(first), uint64(last))
+	if p.rest.NewestFirst {
+		slices.Reverse(positions)
+	}
+	return c.look(ctx, p, positions, entry.Position(positions[len(positions)-1]))
+}
+
+// look moves the page on over some positions, which are all that may match up to through.
+func (c *Catalog) look(ctx context.Context, p *activityPage, positions []uint64, through entry.Position) error {
 	var failure error
 	more := true
-	err = c.Each(ctx, positions, func(r *segment.Record) bool {
+	err := c.Each(ctx, positions, func(r *segment.Record) bool {
 		if failure = c.Undisputed(r.Entry.Position, r.Entry.Position); failure == nil {
 			failure = p.add(ctx, r)
 		}
@@ -123,7 +145,7 @@ func (c *Catalog) extend(ctx context.Context, s *contents, p *activityPage) erro
 		return more
 	})
 	if more && err == nil {
-		p.pass(entry.Position(through))
+		p.pass(through)
 	}
 	return cmp.Or(err, failure)
 }

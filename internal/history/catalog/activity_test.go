@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -119,15 +120,7 @@ func findByAddress(t *testing.T, stored *sample.Network) {
 	c, reader := open(t, store), open(t, store)
 	records := allRecords(t, c)
 	search := protocol.FindActivityRequest{Addresses: []common.Address{stored.Counter}, Last: c.End().Last, Limit: 25}
-	if found, err := activity(t.Context(), reader, search); rpc.CodeOf(err) != rpc.NotReady {
-		t.Fatalf("without an index of addresses it found %v, %v", found, err)
-	}
-	indexAndCheck := func(c *catalog.Catalog) {
-		for more := true; more; {
-			var err error
-			more, err = c.IndexAddresses(t.Context(), 0)
-			must(t, err)
-		}
+	check := func() {
 		addresses := map[common.Address]bool{}
 		for _, r := range records {
 			for _, claim := range r.Entry.Claims {
@@ -141,7 +134,9 @@ func findByAddress(t *testing.T, stored *sample.Network) {
 			t.Fatalf("a contract that emits no log has %v", found)
 		}
 	}
-	indexAndCheck(c)
+	expectActivity(t, reader, records, 25, stored.Counter) // by reading every record
+	indexAddresses(t, c)
+	check()
 
 	listed, err := store.List(t.Context(), segment.Addresses, "")
 	if must(t, err); len(listed) >= len(c.Segments(0)) {
@@ -163,7 +158,48 @@ func findByAddress(t *testing.T, stored *sample.Network) {
 	if failures == 0 || len(reader.Damaged()) > 0 {
 		t.Errorf("damaged indexes of addresses failed %d searches, and hold pruning back: %v", failures, reader.Damaged())
 	}
-	indexAndCheck(reader)
+	indexAddresses(t, reader)
+	check()
+}
+
+// Bug 613. The fourth release has sealed this segment. Its second record is a payment that lacked funds.
+func TestAFailedPaymentThatTheFourthReleaseSealedIsFoundByItsRecipient(t *testing.T) {
+	folder := t.TempDir()
+	must(t, os.CopyFS(folder, os.DirFS("testdata/unfunded-4")))
+	store := objects.Folder(vfs.Default, folder)
+	must(t, store.Create(t.Context()))
+	must(t, store.Put(t.Context(), "addresses/of-version-4", strings.NewReader("x"), 1))
+	c := open(t, store)
+	expect := func(when string) {
+		search := protocol.FindActivityRequest{Addresses: []common.Address{{0xfa}}, Last: c.End().Last, Limit: 25}
+		if found, err := activity(t.Context(), c, search); err != nil || !slices.Equal(found, []entry.Position{2}) {
+			t.Errorf("%s it found %v, %v", when, found, err)
+		}
+	}
+	count := func(directory string) int {
+		listed, err := store.List(t.Context(), directory, "")
+		must(t, err)
+		return len(listed)
+	}
+	expect("before any index is made")
+	indexAddresses(t, c)
+	if expect("with the index"); count("addresses-5") != 1 || count("addresses") != 1 {
+		t.Errorf("under rules 4 there are %d new indexes, and %d old", count("addresses-5"), count("addresses"))
+	}
+
+	log{perBlock: 3, contracts: 1, senders: 1}.seal(t, c, 2, 2)
+	indexAddresses(t, c)
+	if expect("after the switch"); count("addresses-5") != 1 || count("addresses") != 0 {
+		t.Errorf("after the switch there are %d new indexes, and %d old", count("addresses-5"), count("addresses"))
+	}
+}
+
+func indexAddresses(t *testing.T, c *catalog.Catalog) {
+	for more := true; more; {
+		var err error
+		more, err = c.IndexAddresses(t.Context(), 0)
+		must(t, err)
+	}
 }
 
 func asSealed(_ context.Context, r *segment.Record) (*entry.Outcome, error) { return r.Receipt(), nil }

@@ -15,17 +15,18 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/platform/rpc"
 )
 
-// Versions 1 to 3 did not index the addresses that a transaction touches, and their segments never change. So the blocks of their rules get
+// Versions 1 to 3 did not index the addresses that a transaction touches, version 4 left some recipients out, and segments never change. So the blocks of their rules get
 // address indexes beside their segments. Those are merged like other indexes, but never copied or mended: one that is lost or damaged is made again.
+// Where there is none yet, a search reads every record.
 
 type addressIndexes struct {
 	listed  atomic.Pointer[[]segment.Ref] // chained; nil once one has been found to be gone or damaged
 	damaged sync.Map                      // of segment.Ref, until they are deleted
 	// firstNew is what firstSelfIndexed returns, once no segment that comes later can change that. Until then it is 0.
 	firstNew atomic.Uint64
+	isTidy   atomic.Bool // segment.Addresses4 has been emptied
 }
 
 // note takes the error of reading an address index.
@@ -38,7 +39,7 @@ func (a *addressIndexes) note(ref segment.Ref, err error) {
 	}
 }
 
-// firstSelfIndexed returns a position from which on no segment has a block from before compat.IndexedAddresses.
+// firstSelfIndexed returns a position from which on no segment has a block from before compat.IndexedRecipients.
 func (c *Catalog) firstSelfIndexed(ctx context.Context, s *contents) (_ entry.Position, failure error) {
 	if known := c.addresses.firstNew.Load(); known != 0 {
 		return entry.Position(known), nil
@@ -46,7 +47,7 @@ func (c *Catalog) firstSelfIndexed(ctx context.Context, s *contents) (_ entry.Po
 	isNew := func(i int) bool {
 		b, err := readAny(ctx, c, s.segments[i], func(f *segment.File) (*segment.Block, error) { return f.Block(ctx, s.segments[i].FirstBlock) })
 		failure = cmp.Or(failure, err)
-		return err == nil && b.Rules.Has(compat.IndexedAddresses)
+		return err == nil && b.Rules.Has(compat.IndexedRecipients)
 	}
 	i := 0
 	if len(s.segments) > 0 && !isNew(0) {
@@ -62,21 +63,16 @@ func (c *Catalog) firstSelfIndexed(ctx context.Context, s *contents) (_ entry.Po
 	return found.First, nil
 }
 
-// addressIndexWith returns the address index of a position that needs one.
-func (c *Catalog) addressIndexWith(ctx context.Context, s *contents, p entry.Position) (segment.Ref, error) {
+// addressIndexWith returns the address index of a position that needs one, if that has been made.
+func (c *Catalog) addressIndexWith(ctx context.Context, p entry.Position) (_ segment.Ref, ok bool, _ error) {
 	if listed := c.addresses.listed.Load(); listed != nil {
 		if ref, ok := covering(*listed, p); ok {
-			return ref, nil
+			return ref, true, nil
 		}
 	}
 	listed, err := c.listAddressIndexes(ctx)
-	if ref, ok := covering(listed, p); ok || err != nil {
-		return ref, err
-	}
-	if _, err := s.withPosition(p); err != nil {
-		return segment.Ref{}, err
-	}
-	return segment.Ref{}, rpc.Errorf(rpc.NotReady, "history has yet to index position %d, of an earlier release, by address", p)
+	ref, ok := covering(listed, p)
+	return ref, ok, err
 }
 
 // listAddressIndexes returns them chained. It deletes those that are damaged, or part of a larger one.
@@ -106,6 +102,9 @@ func (c *Catalog) IndexAddresses(ctx context.Context, postings int) (worked bool
 	s := c.current.Load()
 	firstNew, err := c.firstSelfIndexed(ctx, s)
 	old := s.segments[:sort.Search(len(s.segments), func(i int) bool { return s.segments[i].First >= firstNew })]
+	if hasSwitched := len(old) < len(s.segments); err == nil && hasSwitched {
+		err = c.deleteVersion4Indexes(ctx)
+	}
 	if err != nil || len(old) == 0 {
 		return false, err
 	}
@@ -137,6 +136,19 @@ func (c *Catalog) IndexAddresses(ctx context.Context, postings int) (worked bool
 		return false, nil
 	}
 	return true, c.putAddressIndex(ctx, &index, first, last)
+}
+
+// deleteVersion4Indexes is for when no node can go back to that version.
+func (c *Catalog) deleteVersion4Indexes(ctx context.Context) error {
+	if c.addresses.isTidy.Load() {
+		return nil
+	}
+	listed, err := c.store.List(ctx, segment.Addresses4, "")
+	for i := 0; i < len(listed) && err == nil; i++ {
+		err = c.store.Delete(ctx, listed[i].Name)
+	}
+	c.addresses.isTidy.Store(err == nil)
+	return c.explain(err)
 }
 
 func (c *Catalog) putAddressIndex(ctx context.Context, index *segment.AddressIndex, first, last segment.Ref) error {

@@ -39,7 +39,7 @@ func (l log) block(number uint64) *segment.Block {
 	last := entry.Position(number * l.perBlock)
 	// It is no true ancestry, but has a hash of its own.
 	ancestry := entry.Ancestry(append(word(5, number).Bytes(), 0))
-	return &segment.Block{Number: number, Time: number / 10, Ancestry: ancestry, First: last + 1 - entry.Position(l.perBlock), Last: last, Rules: compat.Written, Hash: number + 1, Parent: number}
+	return &segment.Block{Number: number, Time: number / 10, Ancestry: ancestry, First: last + 1 - entry.Position(l.perBlock), Last: last, Rules: compat.Rules.Newest, Hash: number + 1, Parent: number}
 }
 
 // record gives a tenth of the traffic to contract 0, and makes every hundredth entry void.

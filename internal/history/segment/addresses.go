@@ -11,13 +11,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 )
 
-// This file has the part of the index that finds an address's transactions. Version 1 did not post claimed and created.
+// This file has the part of the index that finds an address's transactions. Segments lack some of that before compat.IndexedRecipients.
 
-// claimed leads to the positions of the transactions that claimed a key of an address. It may lack those that Sender or Logger leads to.
+// claimed leads to the positions of the transactions that claimed a key of an address, or were sent to it and failed. It may lack those that Sender or Logger leads to.
 func claimed(address common.Address) Term { return term(251, xxhash.Sum64(address[:])) }
 
 // created leads to the positions of the transactions that may have given an address its code.
@@ -44,19 +45,24 @@ func (r *Record) Has(relation protocol.Relation, address common.Address) bool {
 	case relation == protocol.MayCreate:
 		return slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Address == address && r.mayCreate(&c) })
 	}
-	if to := r.expiredRecipient(); to != nil && *to == address {
+	if to := r.unclaimedRecipient(); to != nil && *to == address {
 		return true
 	}
+	return r.hasClaimOn(address)
+}
+
+// hasClaimOn holds for the sender too.
+func (r *Record) hasClaimOn(address common.Address) bool {
 	return r.Entry.Sender == address || slices.ContainsFunc(r.Entry.Claims, func(c entry.Claim) bool { return c.Address == address })
 }
 
-// expiredRecipient returns nil unless the record is a call that has expired. Only such a call need not claim a key of its recipient.
-func (r *Record) expiredRecipient() *common.Address {
-	if !r.Entry.Expired {
+// unclaimedRecipient returns nil unless the record is a call that failed before it looked at its recipient, as one does that has expired or lacks funds.
+func (r *Record) unclaimedRecipient() *common.Address {
+	if r.Verdict != entry.Reverted {
 		return nil
 	}
 	var tx types.Transaction
-	if tx.UnmarshalBinary(r.Entry.Raw) != nil {
+	if tx.UnmarshalBinary(r.Entry.Raw) != nil || tx.To() == nil || r.hasClaimOn(*tx.To()) {
 		return nil
 	}
 	return tx.To()
@@ -86,7 +92,7 @@ func (r *Record) claimTerms(post func(Term)) {
 	for i := range r.Logs {
 		isNew(&r.Logs[i].Address)
 	}
-	if to := r.expiredRecipient(); to != nil && isNew(to) {
+	if to := r.unclaimedRecipient(); to != nil {
 		post(claimed(*to))
 	}
 	for i := range r.Entry.Claims {
@@ -100,12 +106,17 @@ func (r *Record) claimTerms(post func(Term)) {
 	}
 }
 
-// An AddressIndex has the postings that segments of version 1 lack.
+// An AddressIndex has the postings that segments may lack before compat.IndexedRecipients.
 type AddressIndex struct{ postings []Posting }
 
 // Add takes a record.
 func (x *AddressIndex) Add(r *Record) {
-	r.claimTerms(func(t Term) { x.postings = append(x.postings, Posting{t, uint64(r.Entry.Position)}) })
+	post := func(t Term) { x.postings = append(x.postings, Posting{t, uint64(r.Entry.Position)}) }
+	if !r.Entry.Rules.Has(compat.IndexedAddresses) {
+		r.claimTerms(post)
+	} else if to := r.unclaimedRecipient(); to != nil {
+		post(claimed(*to))
+	}
 }
 
 // Postings is how many the index has so far.

@@ -165,7 +165,9 @@ const (
 	Segments = "segments"
 	Indexes  = "indexes"
 	// Addresses has the objects of AddressIndex.
-	Addresses = "addresses"
+	Addresses = "addresses-5"
+	// Addresses4 has those that version 4 made, which lack the recipients of failed payments. Only that version reads them.
+	Addresses4 = "addresses"
 )
 
 // A Ref is what an object's name and size say of it, so that listing a store is enough to know what it holds.

@@ -57,3 +57,9 @@ const (
 	// Deadlines: past its deadline a transaction is not saved, and one that is saved already gets an entry that is Expired.
 	Deadlines Step = 4
 )
+
+// The steps of version 5.
+const (
+	// IndexedRecipients: a block's segment also has the postings for the recipients of payments that lacked funds.
+	IndexedRecipients Step = 5
+)

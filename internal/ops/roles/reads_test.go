@@ -4,14 +4,17 @@ import (
 	"crypto/ecdsa"
 	"encoding/json"
 	"math/big"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/holiman/uint256"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -152,4 +155,40 @@ func TestAStatusSaysThatATransactionIsNotSavedOnlyIfTheLogSaysSo(t *testing.T) {
 	expect(`["waiting",1,false]`)
 	r.stopAll(cluster.Sequencer)
 	expect(`["waiting",1]`)
+}
+
+// Bug 613, and other frames whose runs hardly look at the account that they name.
+func TestATransactionIsListedForEveryAddressInItsFrames(t *testing.T) {
+	if clocktest.Run(t, TestATransactionIsListedForEveryAddressInItsFrames) {
+		return
+	}
+	r, key := startReader(t, cluster.Shape{Gateways: 1, History: 1}), cluster.DevKeys()[0]
+	tooMuch := new(big.Int).Lsh(common.Big1, 200)
+	for i, tx := range []func(to common.Address) *types.LegacyTx{
+		func(to common.Address) *types.LegacyTx { return &types.LegacyTx{To: &to, Value: tooMuch} },
+		func(to common.Address) *types.LegacyTx {
+			return &types.LegacyTx{Data: program.New().Call(nil, to, tooMuch, 0, 0, 0, 0).Bytes()}
+		},
+		func(to common.Address) *types.LegacyTx {
+			return &types.LegacyTx{Data: program.New().Call(new(uint256.Int), to, 0, 0, 0, 0, 0).Bytes()}
+		},
+		func(to common.Address) *types.LegacyTx {
+			return &types.LegacyTx{Data: program.New().Selfdestruct(to).Bytes()}
+		},
+	} {
+		to := common.Address{0xfa, byte(i)}
+		unsigned := tx(to)
+		unsigned.Nonce, unsigned.Gas = uint64(i), 200_000
+		raw := r.sign(key, unsigned)
+		r.saveVoid(raw, entry.Deadline{}) // so that no lack of funds has it refused
+		hash := r.get("eth_sendRawTransactionSync", raw).Get("transactionHash").Str
+		if trace := r.get("trace_transaction", hash).Raw; !strings.Contains(trace, hexutil.Encode(to[:])) {
+			t.Fatalf("the trace of transaction %d is %s", i, trace)
+		}
+		for method, param := range map[string]any{"weft_getTransactionsByAddress": to, "trace_filter": object{"toAddress": []any{to}}} {
+			if got := r.get(method, param).Raw; !strings.Contains(got, hash) {
+				t.Errorf("%s lacks transaction %d: %s", method, i, got)
+			}
+		}
+	}
 }
