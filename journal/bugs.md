@@ -573,6 +573,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [612](bug-612-an-expired-authorization-stayed-pending.md) | An expired authorization left its wallet's `pending` nonce too high for good | fixed |
 | [613](bug-613-a-failed-payment-was-not-listed.md) | A payment that lacked funds was missing from its recipient's list, and from `trace_filter` | fixed |
 | [614](bug-614-an-ended-transaction-was-said-to-wait.md) | `weft_status` called a committed transaction waiting, and not saved | fixed |
+| [619](bug-619-imported-code-at-a-precompile.md) | Imported code at a precompile's address was hidden from contracts, without a word | fixed |
 | [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
 | [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
 | [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |

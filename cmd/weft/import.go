@@ -42,6 +42,9 @@ func writeWithImport(ctx context.Context, out string, file *cluster.File, dump s
 	if len(summary.LeftOut) > 0 {
 		fmt.Printf("Left out the code and storage of the system contracts of %s, since nothing here would keep them true.\n", strings.Join(summary.LeftOut, ", "))
 	}
+	if len(summary.Precompiled) > 0 {
+		fmt.Printf("Left out the code and storage at %v, since a precompile is at each of those addresses.\n", summary.Precompiled)
+	}
 	if len(summary.Ignored) > 0 {
 		fmt.Printf("Ignored these fields of accounts, as go-ethereum does: %.40q.\n", summary.Ignored)
 	}

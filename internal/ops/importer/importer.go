@@ -24,6 +24,7 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/holiman/uint256"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/alloc"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -55,6 +56,8 @@ type Summary struct {
 	Root            common.Hash // of the state, as Ethereum computes it
 	// LeftOut names the system contracts of which only the balance was kept. They count for the figures above.
 	LeftOut []string
+	// Precompiled likewise has the contracts at the addresses of precompiles, which no call would reach.
+	Precompiled []common.Address
 	// Ignored has the first few names of fields that mean nothing, and that "geth init" passes over too.
 	Ignored []string
 }
@@ -166,7 +169,8 @@ func (m *importer) add(a *account) (err error) {
 	}
 	delete(m.Defaults, *a.Address)
 	standard, isSystem := systemContracts[*a.Address]
-	root, err := m.addStorage(*a.Address, !isSystem)
+	isHidden := len(a.Code) > 0 && evm.IsPrecompile(*a.Address)
+	root, err := m.addStorage(*a.Address, !isSystem && !isHidden)
 	if err != nil {
 		return err
 	}
@@ -181,6 +185,9 @@ func (m *importer) add(a *account) (err error) {
 	if isSystem && len(a.Code) > 0 {
 		m.LeftOut, a.Nonce, a.Code = append(m.LeftOut, standard), 0, nil
 		slices.Sort(m.LeftOut)
+	} else if isHidden {
+		m.Precompiled, a.Nonce, a.Code = append(m.Precompiled, *a.Address), 0, nil
+		slices.SortFunc(m.Precompiled, common.Address.Cmp)
 	}
 	return cmp.Or(err, m.leaves.Add(crypto.Keccak256(a.Address[:]), leaf), m.builder.AddAccount(*a.Address, a.Nonce, balance, a.Code))
 }

@@ -161,3 +161,18 @@ func TestSystemContractsCountForTheRootAndKeepOnlyTheirBalances(t *testing.T) {
 		t.Errorf("with the contracts it is %+v, and without %+v", got, want)
 	}
 }
+
+// Bug 619. Before Osaka, 0x100 was an ordinary address.
+func TestAContractAtAPrecompileIsNamedAndKeepsOnlyItsBalance(t *testing.T) {
+	whole, kept := sample(), sample()
+	hidden, funded := common.Address{18: 1}, common.Address{19: 4}
+	whole[hidden] = types.Account{Balance: big.NewInt(5), Nonce: 1, Code: []byte{1}, Storage: map[common.Hash]common.Hash{word(1): word(2)}}
+	whole[funded], kept[funded], kept[hidden] = types.Account{Balance: big.NewInt(1)}, types.Account{Balance: big.NewInt(1)}, types.Account{Balance: big.NewInt(5)}
+	got, _, err := importText(t, lines(gethState(whole), state.DumpConfig{}))
+	check(err)
+	want, _, err := importText(t, lines(gethState(kept), state.DumpConfig{}))
+	check(err)
+	if got.Hash != want.Hash || got.Root != genesisOf(whole).ToBlock().Root() || len(want.Precompiled) > 0 || !slices.Equal(got.Precompiled, []common.Address{hidden}) {
+		t.Errorf("with the contract it is %+v, and without %+v", got, want)
+	}
+}

@@ -1,6 +1,7 @@
 package roles_test
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"math/big"
@@ -23,6 +24,7 @@ import (
 	"weft.dev/weft/internal/ops/roles"
 	"weft.dev/weft/internal/ops/roles/rolestest"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/lab/mispredict"
 )
@@ -190,5 +192,23 @@ func TestATransactionIsListedForEveryAddressInItsFrames(t *testing.T) {
 				t.Errorf("%s lacks transaction %d: %s", method, i, got)
 			}
 		}
+	}
+}
+
+// Bug 619.
+func TestNoLogIsFoundedOnAGenesisWithCodeAtAPrecompile(t *testing.T) {
+	if clocktest.Run(t, TestNoLogIsFoundedOnAGenesisWithCodeAtAPrecompile) {
+		return
+	}
+	c, ended := nodetest.New(t, cluster.Shape{}), make(chan error, 1)
+	c.File.Genesis[common.Address{18: 1}] = cluster.Account{Code: []byte{1}}
+	c.Start("sequencer-0", func(ctx context.Context, env *node.Env) error {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		ended <- roles.Run(ctx, env)
+		return nil
+	})
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "precompile") {
+		t.Errorf("the sequencer ended with %v", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
@@ -74,6 +75,9 @@ func (b *Notebook) load(env *node.Env, empty bool) error {
 		return nil
 	}
 	if founding {
+		if err := checkNewGenesis(env.Cluster); err != nil {
+			return err
+		}
 		b.notes.MayFound = true
 		if err := env.SaveNote(NotesFile, b.notes); err != nil {
 			return err
@@ -81,6 +85,16 @@ func (b *Notebook) load(env *node.Env, empty bool) error {
 	}
 	if err := durable.Remove(token); err != nil {
 		return fmt.Errorf("the token that lets this sequencer found a log must be used up, so its folder must be writable: %w", err)
+	}
+	return nil
+}
+
+// checkNewGenesis refuses what no new log may begin with. A network that has run keeps its genesis, so the cluster file's own checks can't do that.
+func checkNewGenesis(file *cluster.File) error {
+	for address, account := range file.Genesis {
+		if len(account.Code) > 0 && evm.IsPrecompile(address) {
+			return fmt.Errorf("the genesis has code at %s, where a precompile would hide it from contracts: leave that code out, and empty the folders of the nodes that have started", address)
+		}
 	}
 	return nil
 }
