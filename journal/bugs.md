@@ -562,6 +562,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed |
 | [604](bug-604-an-order-to-delete-never-expired.md) | A machine that woke from a freeze deleted a group's last store | fixed |
 | [605](bug-605-a-kill-missed-a-crashing-node.md) | `weft up kill` did nothing to a crashing node, whose folder was then deleted | fixed |
+| [606](bug-606-a-restore-read-the-ledger-twice.md) | A restore failed if the running backup renewed its ledger meanwhile | fixed |
+| [609](bug-609-a-recovery-gave-up-a-removed-groups-snapshots.md) | A recovery set aside the kept snapshots of a removed group | fixed |
+| [611](bug-611-verify-saw-no-index.md) | `weft verify --group` failed for an idle group after a drop | fixed |
 | [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
@@ -574,6 +577,10 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [613](bug-613-a-failed-payment-was-not-listed.md) | A payment that lacked funds was missing from its recipient's list, and from `trace_filter` | fixed |
 | [614](bug-614-an-ended-transaction-was-said-to-wait.md) | `weft_status` called a committed transaction waiting, and not saved | fixed |
 | [619](bug-619-imported-code-at-a-precompile.md) | Imported code at a precompile's address was hidden from contracts, without a word | fixed |
+| [600](bug-600-an-idle-groups-snapshot-was-spoiled-after-a-drop.md) | After a drop, an idle group's next entry made the whole backup useless | fixed |
+| [601](bug-601-a-drop-forgot-a-removed-group.md) | A drop deleted what a backup needed for a group that had been removed | fixed |
+| [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
+| [603](bug-603-position-0-meant-no-snapshot.md) | The first upload of an import was listed as whole, and recovered nothing | fixed |
 | [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
 | [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
 | [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |

@@ -212,6 +212,9 @@ func printRecovery(r *recovery.Result, until recovery.Target, from, out string) 
 	for _, g := range r.NewGroups {
 		fmt.Printf("Group %d was added after the backup last saved the list of nodes, or removed after that position. Its hosts are laid out beside those of the first group.\n", g)
 	}
+	if len(r.Emptied) > 0 {
+		fmt.Printf("All had been moved out of the groups %v, so the new network has them as removed.\n", r.Emptied)
+	}
 	if len(r.Overruled) > 0 {
 		fmt.Printf("A faulty node gave wrong receipts for the positions %v. They now have the right ones: tell their clients to fetch them again.\n", r.Overruled)
 	}

@@ -181,9 +181,8 @@ func (c *Catalog) HasEntry(ctx context.Context, g entry.Group, after, through en
 			if index.Last <= after || index.First > through || after >= through {
 				continue
 			}
-			last, err := read(ctx, c, index, func(f *segment.File) (uint64, error) { return f.Last(ctx, segment.Participant(g), uint64(through)) })
-			if err != nil || last > uint64(after) {
-				return err == nil, err
+			if has, err := c.hasEntryIn(ctx, index, g, after, through); has || err != nil {
+				return has, err
 			}
 		}
 		return false, nil

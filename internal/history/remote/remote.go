@@ -4,7 +4,10 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
+	"slices"
 
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/protocol"
@@ -19,9 +22,15 @@ var errReadOnly = errors.New("the history nodes' store can only be read from her
 
 // Store returns the segments that a network's history nodes have.
 // It lists no merged indexes, so it suits reading the log in order, and not searching it.
-func Store(network *peers.Network) objects.Store { return store{network} }
+func Store(network *peers.Network) objects.Store { return store{network, false} }
 
-type store struct{ network *peers.Network }
+// WithIndexes is Store with the merged indexes of one node, which are all that is left of dropped blocks.
+func WithIndexes(network *peers.Network) objects.Store { return store{network, true} }
+
+type store struct {
+	network    *peers.Network
+	hasIndexes bool
+}
 
 func (s store) String() string { return "on the history nodes" }
 
@@ -30,18 +39,21 @@ func (s store) Put(context.Context, string, io.Reader, int64) error { return err
 func (s store) Delete(context.Context, string) error                { return errReadOnly }
 
 func (s store) List(ctx context.Context, directory, after string) (listed []objects.Object, _ error) {
-	if directory != segment.Segments {
+	wantsIndexes := s.hasIndexes && directory == segment.Indexes
+	if directory != segment.Segments && !wantsIndexes {
 		return nil, nil
 	}
 	last, _ := segment.ParseRef(after, 0) // zero if there is no name
 	for {
-		reply, err := peers.AskHistory(ctx, s.network, protocol.ListSegments, &protocol.SegmentsRequest{AfterBlock: last.LastBlock})
+		reply, err := peers.AskHistory(ctx, s.network, protocol.ListSegments, &protocol.SegmentsRequest{AfterBlock: last.LastBlock, Indexes: wantsIndexes})
 		if err != nil || len(reply.Segments) == 0 {
 			return listed, err
 		}
 		for _, file := range reply.Segments {
-			listed = append(listed, objects.Object{Name: file.Name, Bytes: file.Bytes})
 			last, _ = segment.ParseRef(file.Name, 0) // a node lists only what it has parsed
+			if isMerged := last.Level > 0; isMerged == wantsIndexes {
+				listed = append(listed, objects.Object{Name: file.Name, Bytes: file.Bytes})
+			}
 		}
 	}
 }
@@ -52,9 +64,21 @@ func (s store) Read(ctx context.Context, name string, offset int64, bytes int) (
 		request := &protocol.ChunkRequest{Name: name, Offset: offset + int64(start), Bytes: min(chunkBytes, bytes-start)}
 		chunk, err := peers.AskHistory(ctx, s.network, protocol.ReadSegment, request)
 		if err != nil {
-			return nil, err
+			return nil, s.explain(ctx, name, err)
 		}
 		data = append(data, chunk.Data...)
 	}
 	return data, nil
+}
+
+// explain gives fs.ErrNotExist for an index that a merge has replaced, so that a catalog lists the store again.
+func (s store) explain(ctx context.Context, name string, failure error) error {
+	if ref, _ := segment.ParseRef(name, 0); ref.Level == 0 {
+		return failure
+	}
+	listed, err := s.List(ctx, segment.Indexes, "")
+	if err != nil || slices.ContainsFunc(listed, func(o objects.Object) bool { return o.Name == name }) {
+		return failure
+	}
+	return fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 }

@@ -11,7 +11,6 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
-	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 )
 
@@ -83,20 +82,24 @@ func (k *keeper) proofOf(g entry.Group, position uint64) protocol.Proof {
 	if proof, ok := k.proofs.known[snapshotName{g, position}]; ok {
 		return proof
 	}
-	if uploaded, err := k.readUpload(k.Root().Snapshot(g, position)); err == nil {
-		k.proofs.known[snapshotName{g, position}] = uploaded.Origin.Reached
-		return uploaded.Origin.Reached
+	proof, err := k.ReadProof(k.Root().Snapshot(g, position), k.work.In("proof"))
+	if err == nil {
+		k.proofs.known[snapshotName{g, position}] = proof
 	}
-	scratch := k.work.In("proof")
+	return proof
+}
+
+// ReadProof returns the last batch that a snapshot has seen. It does not read the snapshot through.
+func (b *Backup) ReadProof(snapshot, scratch Folder) (protocol.Proof, error) {
+	if uploaded, err := b.readUpload(snapshot); err == nil {
+		return uploaded.Origin.Reached, nil
+	}
 	defer scratch.Remove()
-	if k.Root().Snapshot(g, position).CopyTo(scratch) != nil {
-		return protocol.Proof{}
+	if err := snapshot.CopyTo(scratch); err != nil {
+		return protocol.Proof{}, err
 	}
 	origin, err := store.OriginOf(scratch.FS, scratch.Path)
-	if err == nil {
-		k.proofs.known[snapshotName{g, position}] = origin.Reached
-	}
-	return origin.Reached
+	return origin.Reached, err
 }
 
 // noteProof is for a snapshot that has just been given its name.
@@ -175,16 +178,6 @@ func CheckWhole(sealed *catalog.Catalog, after entry.Position) error {
 		after, previous = max(after, ref.Last), ref
 	}
 	return nil
-}
-
-// CheckGroupFrom makes sure that history leads from a group's state at a position to its end.
-// It returns the position after which the group's entries have to be looked for.
-func CheckGroupFrom(sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, state entry.Position) (entry.Position, error) {
-	start := l.IdleThrough(g, state)
-	if err := CheckWhole(sealed, start); err != nil {
-		return start, fmt.Errorf("the backup has the state of group %d only as of position %d, and %w", g, state, err)
-	}
-	return start, nil
 }
 
 // PastGaps returns the first position, from one on, after which history is whole.

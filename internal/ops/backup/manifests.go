@@ -68,6 +68,20 @@ func (b *Backup) Lacking(m Manifest) (groups []entry.Group) {
 	return groups
 }
 
+// ReviveNamed takes back the snapshots that manifests name, and that a recovery of version 4 has set aside because their groups were removed.
+// They are of the log's past, as their manifests are, and whoever uses one checks it.
+func (b *Backup) ReviveNamed(id Identity, removed []entry.Group) error {
+	kept, err := b.Manifests(id)
+	for _, m := range kept {
+		for _, g := range b.Lacking(m) {
+			if lost := b.Root().Numbered(LostPrefix+GroupPrefix(g), m.Snapshots[g]); slices.Contains(removed, g) && lost.Exists() {
+				err = errors.Join(err, lost.MoveTo(b.Root().Numbered(GroupPrefix(g), m.Snapshots[g])))
+			}
+		}
+	}
+	return err
+}
+
 // KeptLedger returns that of the last manifest up to a block, or else that of the genesis.
 func (b *Backup) KeptLedger(id Identity, block uint64) *ledger.Ledger {
 	kept, _ := b.Manifests(id) // without those, the nonces are reported as missing
@@ -158,7 +172,7 @@ func (k *keeper) recordIfWhole(ctx context.Context) error {
 		return nil
 	}
 	if k.Schedule.Keep > 0 {
-		if err := k.writeManifest(snapshots); err != nil {
+		if err := k.writeManifest(ctx, snapshots); err != nil {
 			return fmt.Errorf("writing a manifest: %w", err)
 		}
 	}
@@ -166,12 +180,22 @@ func (k *keeper) recordIfWhole(ctx context.Context) error {
 	return nil
 }
 
-func (k *keeper) writeManifest(snapshots map[entry.Group]uint64) error {
+// writeManifest adds to the snapshots of the present groups those of the removed ones that the ledger still needs.
+func (k *keeper) writeManifest(ctx context.Context, snapshots map[entry.Group]uint64) error {
 	l := k.LoadLedger(k.id)
 	head := l.Head
 	m := Manifest{Log: k.id.Log, Block: head.Block, Position: head.Position, Time: time.Unix(int64(head.Time)+1, 0), Snapshots: snapshots, NeedsAfter: head.Position}
-	for g, position := range snapshots {
-		m.NeedsAfter = min(m.NeedsAfter, l.IdleThrough(g, entry.Position(position)))
+	for _, g := range unite(slices.Collect(maps.Keys(snapshots)), Occupied(k.Cluster, l)) {
+		if _, isPresent := snapshots[g]; !isPresent {
+			published, err := k.Root().Numbers(GroupPrefix(g))
+			if err != nil {
+				return err
+			} else if i := firstUpTo(published, head.Position); i < len(published) {
+				snapshots[g] = published[i]
+			}
+		}
+		start, _ := CheckGroupFrom(ctx, k.sealed, l, g, entry.Position(snapshots[g])) // a failure only makes that earlier
+		m.NeedsAfter = min(m.NeedsAfter, start)
 	}
 	if teams, err := k.LoadTeams(); err == nil {
 		if m.Teams = LastUpTo(head.Position, teams.Passed, teams.Export); m.Teams != nil {

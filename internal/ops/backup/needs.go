@@ -47,16 +47,16 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 		first = min(first, accounts.Position)
 	}
 	var unsaved []entry.Group
-	for _, g := range net.Groups() {
-		saved, err := Past{b, sealed, id.Lineage(), sealed.End(), false}.lastUsable(ctx, g)
+	for _, g := range unite(net.Groups(), Occupied(b.Cluster, l)) {
+		saved, isSaved, err := Past{b, sealed, id.Lineage(), sealed.End(), false}.lastUsable(ctx, g)
 		if err != nil {
 			return Need{}, err
 		}
-		start, err := CheckGroupFrom(sealed, l, g, saved)
+		start, err := CheckGroupFrom(ctx, sealed, l, g, saved)
 		if err != nil {
 			return Need{}, err
 		}
-		if saved == 0 && start < l.Head.Position {
+		if !isSaved && start < l.Head.Position {
 			unsaved = append(unsaved, g)
 		}
 		first = min(first, start)
@@ -71,8 +71,8 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	return need, err
 }
 
-// lastUsable returns the position of a group's last whole snapshot that history has passed and confirms, or 0.
-func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Position, err error) {
+// lastUsable returns the position of a group's last whole snapshot that history has passed and confirms.
+func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Position, isFound bool, err error) {
 	b, sealed := p.Backup, p.Sealed
 	const tries = 3 // a running backup may replace a snapshot while it is copied
 	const prefix = "read-"
@@ -85,10 +85,10 @@ func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Positi
 	for i, isReplaced := 0, true; i < tries && isReplaced; i++ {
 		positions, unlisted := b.Root().Numbers(GroupPrefix(g))
 		if err := errors.Join(unlisted, sealed.Refresh(ctx, false)); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 		isReplaced = false
-		start, err = LastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
+		start, isFound, err = LastWhole(positions, sealed.End().Last, func(position uint64) (bool, error) {
 			snapshot := b.Root().Snapshot(g, position)
 			origin, whole, err := b.Examine(ctx, snapshot, scratch, b.copyWhole)
 			if isReplaced = isReplaced || !whole && !snapshot.Exists(); !whole || err != nil {
@@ -101,5 +101,5 @@ func (p Past) lastUsable(ctx context.Context, g entry.Group) (start entry.Positi
 			return err == nil, err
 		})
 	}
-	return start, err
+	return start, isFound, err
 }

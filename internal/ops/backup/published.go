@@ -97,16 +97,6 @@ func firstUpTo(positions []uint64, end entry.Position) int {
 	return sort.Search(len(positions), func(i int) bool { return entry.Position(positions[i]) <= end })
 }
 
-// LastWhole returns the last of some snapshots' positions, highest first, that is not after end and whose snapshot is whole, or 0.
-func LastWhole(positions []uint64, end entry.Position, isWhole func(position uint64) (bool, error)) (entry.Position, error) {
-	for _, position := range positions[firstUpTo(positions, end):] {
-		if whole, err := isWhole(position); whole || err != nil {
-			return entry.Position(position), err
-		}
-	}
-	return 0, nil
-}
-
 // removeNeedless leaves a group's newest snapshot, the last published one that is not beyond the end of history, and the one after that.
 // A whole network can come back only as of that end, and a snapshot can't be taken back to an earlier position.
 // The one after it will be the next to serve, however often snapshots are taken.

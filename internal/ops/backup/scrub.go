@@ -254,10 +254,14 @@ func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failure
 	if failures == nil {
 		failures = k.CheckLedgerSide(ctx, k.sealed, l)
 	}
-	for _, g := range k.knownGroups() {
+	groups := k.Groups
+	if groups == nil {
+		groups = unite(k.net.Groups(), Occupied(k.Cluster, l))
+	}
+	for _, g := range groups {
 		positions, err := k.Root().Snapshots(g)
 		var unlinked error
-		start, _ := LastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
+		start, isSaved, _ := LastWhole(positions, k.sealed.End().Last, func(position uint64) (bool, error) {
 			err := k.past().CheckLinked(ctx, k.proofOf(g, position))
 			if err != nil && unlinked == nil {
 				unlinked = fmt.Errorf("%s: %w", k.Root().Snapshot(g, position).Path, err)
@@ -265,7 +269,10 @@ func (k *keeper) checkStarts(ctx context.Context) (first entry.Position, failure
 			return err == nil, nil
 		})
 		if err == nil {
-			if start, err = CheckGroupFrom(k.sealed, l, g, start); err != nil {
+			if start, err = CheckGroupFrom(ctx, k.sealed, l, g, start); err == nil && !isSaved {
+				err = k.checkGenesis(ctx, g)
+			}
+			if err != nil {
 				err = cmp.Or(unlinked, err)
 			}
 		}

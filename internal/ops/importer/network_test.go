@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/json"
@@ -59,7 +60,7 @@ type network struct {
 	hasGap bool // history has lost blocks, so it can't tell whether a transaction with a used nonce has run
 }
 
-func newNetwork(t *testing.T, retentionSeconds int) *network {
+func newNetwork(t *testing.T, retentionSeconds int, historyStore ...string) *network {
 	t.Parallel()
 	n := &network{t: t, keys: cluster.DevKeys()[:2]}
 	n.Cluster = nodetest.New(t, cluster.Shape{Relays: 1, Gateways: 1, Groups: 3, Replicas: 2, History: 1})
@@ -69,6 +70,7 @@ func newNetwork(t *testing.T, retentionSeconds int) *network {
 	alloc[n.sender(1)] = types.Account{Balance: big.NewInt(1000), Nonce: 40, Code: types.AddressToDelegation(counter), Storage: map[common.Hash]common.Hash{{}: word(200)}}
 	n.File.Groups, n.File.Genesis = 2, nil // the third group is one that was added later
 	n.File.GenesisBlock, n.File.RetentionSeconds = dumpedBlock, retentionSeconds
+	n.File.History.Store = cmp.Or(historyStore...)
 	dump, folder := gethState(alloc).Dump(nil), genesis.In(vfs.Default, filepath.Dir(n.Path), n.File)
 	n.File.Import = must(importer.Import(t.Context(), bytes.NewReader(dump), folder, importer.Options{Defaults: cluster.DevGenesis(), RunBytes: 1 << 20})).Hash
 	check(n.File.Save(n.Path))

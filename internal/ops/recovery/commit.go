@@ -19,7 +19,7 @@ import (
 // saveImport gives the backup all the parts that are left. It fails only for those that a restore needs.
 func (p *plan) saveImport(ctx context.Context) error {
 	for g, s := range p.starts {
-		if s.position == 0 && int(g) < p.Cluster.Groups {
+		if s.isGenesis() && int(g) < p.Cluster.Groups {
 			p.imports.Want(g)
 		}
 	}
@@ -30,7 +30,7 @@ func (p *plan) saveImport(ctx context.Context) error {
 	p.Log.Warn("the backup lacks some of the import", "error", lack)
 	err := p.Imported().Check(ctx, genesis.SharedPart)
 	for g, s := range p.starts {
-		if s.position == 0 && int(g) < p.Cluster.Groups {
+		if s.isGenesis() && int(g) < p.Cluster.Groups {
 			err = cmp.Or(err, p.Imported().Check(ctx, genesis.GroupPart(g)))
 		}
 	}
@@ -68,7 +68,7 @@ func (p *plan) commit(ctx context.Context, former backup.Identity, tries []backu
 	}
 	r.UnconfirmedEnds = p.survivors.of(former.Log).unconfirmedEnds(p.listed.WithRole(cluster.Sequencer))
 	for _, g := range p.groups() {
-		if p.starts[g].position == 0 && p.ledger.LastEntries[g] > 0 {
+		if p.starts[g].isGenesis() && p.ledger.LastEntries[g] > 0 {
 			r.Replayed = append(r.Replayed, g)
 		}
 	}
@@ -134,9 +134,11 @@ func (p *plan) commit(ctx context.Context, former backup.Identity, tries []backu
 	}
 	file.Version, r.NodesFrom = p.listed.Version, p.listedBy
 	r.Nodes, r.NewGroups = withHostsFor(p.groups(), r.Nodes)
-	r.RemovedGroups = slices.DeleteFunc(slices.Clone(p.listed.RemovedGroups), func(g entry.Group) bool { return slices.Contains(r.NewGroups, g) })
+	r.Nodes = slices.DeleteFunc(r.Nodes, func(n cluster.Node) bool { return n.Role == cluster.Host && slices.Contains(p.emptied, n.Group) })
+	r.Emptied = slices.DeleteFunc(slices.Clone(p.emptied), func(g entry.Group) bool { return slices.Contains(p.listed.RemovedGroups, g) })
+	r.RemovedGroups = slices.DeleteFunc(slices.Concat(p.listed.RemovedGroups, r.Emptied), func(g entry.Group) bool { return slices.Contains(r.NewGroups, g) })
 	file.RemovedGroups = r.RemovedGroups
-	if file.History != p.Cluster.History || file.Version != p.Cluster.Version || !slices.Equal(r.Nodes, p.Cluster.Nodes) { // so that checkStopped finds them
+	if file.History != p.Cluster.History || file.Version != p.Cluster.Version || !slices.Equal(r.Nodes, p.Cluster.Nodes) || len(r.Emptied) > 0 { // so that checkStopped finds them
 		p.Cluster = new(file)
 		file.Nodes = r.Nodes
 		err = p.SaveCluster(&file)

@@ -15,7 +15,6 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
-	"weft.dev/weft/internal/model/placement"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/platform/objects"
@@ -45,6 +44,8 @@ type plan struct {
 	snapshots map[backup.Folder]bool
 	origins   map[backup.Folder]store.Origin // of those copies
 	starts    map[entry.Group]start
+	// emptied are the groups that have no start, and need none, since all has been moved out of them by the end. They count as removed.
+	emptied []entry.Group
 }
 
 // plan gathers what the stores and the remnants have of a log, and makes sure that every group can be restored to its end.
@@ -93,13 +94,19 @@ func (r *recovery) plan(ctx context.Context, base backup.Identity, earlier ...ob
 	case end == 0:
 		return nil, errors.New("nothing here has a block of the log, which hosts don't keep: give a sequencer's, a relay's or a history node's folder with --log")
 	}
-	if p.ledger = p.rescued; p.ledger == nil {
-		p.ledger = p.copyOfSaved()
-	}
-	if err := r.AdvanceLedger(ctx, p.ledger, p.sealed, p.all, nil); err != nil {
+	var err error
+	if p.ledger, err = p.ledgerAtEnd(ctx); err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+func (p *plan) ledgerAtEnd(ctx context.Context) (*ledger.Ledger, error) {
+	l := p.rescued
+	if l == nil {
+		l = p.copyOfSaved()
+	}
+	return l, p.AdvanceLedger(ctx, l, p.sealed, p.all, nil)
 }
 
 // groups returns those of the newest list of nodes, and any that were added after it was saved and are known to have entries.
@@ -115,10 +122,10 @@ func (p *plan) groups() (groups []entry.Group) {
 	for g := range l.LastEntries {
 		count = max(count, int(g)+1)
 	}
-	placed := placement.New(p.Cluster.Groups).With(l.Placements...)
+	occupied := backup.Occupied(p.Cluster, l)
 	for g := range entry.Group(count) {
-		isNeeded := placed.HostedUntil(g) == entry.Forever || slices.ContainsFunc(l.Moves, func(m protocol.MoveState) bool { return m.Involves(g) })
-		if isNeeded || !slices.Contains(p.listed.RemovedGroups, g) {
+		isRemoved := slices.Contains(p.listed.RemovedGroups, g) && !slices.Contains(occupied, g)
+		if !isRemoved && !slices.Contains(p.emptied, g) {
 			groups = append(groups, g)
 		}
 	}
@@ -360,11 +367,10 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 		for _, position := range positions {
 			furthest = max(furthest, entry.Position(position))
-			at, chosen := entry.Position(position), p.starts[g]
 			switch whole, read := p.snapshots[root.Snapshot(g, position)]; {
-			case at <= p.certain.Last && read && !whole:
+			case entry.Position(position) <= p.certain.Last && read && !whole:
 				err = root.SetAside(g, position, backup.DamagedPrefix)
-			case at > chosen.position, at == chosen.position && chosen.host != nil:
+			case p.isLost(g, position):
 				err = root.SetAside(g, position, backup.LostPrefix)
 			}
 			if err != nil {
@@ -376,6 +382,17 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 		}
 	}
 	return furthest, nil
+}
+
+// isLost reports whether a snapshot is no part of the new log's past, or may not be. Later checks trust those that are left.
+func (p *plan) isLost(g entry.Group, position uint64) bool {
+	at := entry.Position(position)
+	if chosen, hasStart := p.starts[g]; hasStart {
+		return at > chosen.position || at == chosen.position && !chosen.isSnapshot
+	}
+	// The group has been removed, but a recovery to an earlier time needs its snapshots.
+	seen, _ := p.ReadProof(p.Root().Snapshot(g, position), p.work.In("proof")) // whoever uses a damaged one passes it over
+	return at > p.certain.Last || seen.Block > p.certain.LastBlock
 }
 
 // isFaulty reports whether more than the recovery's own run speaks against a settlement: the hosts' verdict on its node, or the operator's word.

@@ -57,6 +57,8 @@ type Result struct {
 	Nodes         []cluster.Node
 	RemovedGroups []entry.Group
 	NewGroups     []entry.Group
+	// Emptied are among RemovedGroups, though the list had them. They have no state by the end, and nothing could restore their hosts.
+	Emptied []entry.Group
 	// NodesFrom is the survivor that had a newer list of nodes than the backup, if any had.
 	NodesFrom string
 	// Overruled are the positions whose clients were given a wrong receipt. They now have the right one.
@@ -181,6 +183,9 @@ func Run(ctx context.Context, b *backup.Backup, options Options) (*Result, error
 	}
 	if err := b.MendTeams(ctx); err != nil {
 		return nil, err
+	}
+	if err := b.ReviveNamed(id, listed.RemovedGroups); err != nil {
+		b.Log.Warn("going without some snapshots of removed groups", "error", err)
 	}
 	r := &recovery{Backup: b, Options: options, newLog: rand.Uint64() | 1, work: b.Root().In(recoveringFolder), reached: map[uint64]entry.Position{}, unchecked: entry.Forever, doubtful: entry.Forever}
 	r.listed, r.listedBy = listed, listedBy

@@ -6,18 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/ops/backup"
 )
 
 // A start is the state from which a group will be restored: a snapshot, a surviving host's store, or the genesis if it is zero.
 type start struct {
-	position entry.Position
-	host     *survivingHost
+	position   entry.Position
+	isSnapshot bool
+	host       *survivingHost
 }
+
+func (s start) isGenesis() bool { return s == start{} }
 
 // A survivingHost is the store of a stopped host. The original is never changed.
 type survivingHost struct {
@@ -54,12 +59,20 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 	}
 	first := p.saved.Head.Position
 	clear(p.starts)
+	p.emptied = nil
+	atEnd := sync.OnceValues(func() (*ledger.Ledger, error) { return p.ledgerAtEnd(ctx) })
 	for _, g := range p.groups() {
 		s, err := p.startOf(ctx, g)
+		if _, isGap := errors.AsType[*backup.GapError](err); isGap || errors.Is(err, backup.ErrUnlinked) {
+			if l, unread := atEnd(); unread == nil && !slices.Contains(backup.Occupied(p.Cluster, l), g) {
+				p.emptied = append(p.emptied, g)
+				continue
+			}
+		}
 		if err != nil {
 			return 0, err
 		}
-		after, _ := backup.CheckGroupFrom(p.sealed, p.saved, g, s.position)
+		after, _ := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, s.position)
 		p.starts[g], first = s, min(first, after)
 	}
 	return first, nil
@@ -73,7 +86,7 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 		if !errors.Is(linkErr, backup.ErrUnlinked) {
 			return linkErr == nil, linkErr
 		}
-		if _, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, position); gap == nil && unlinked == nil {
+		if _, gap := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, position); gap == nil && unlinked == nil {
 			unlinked = linkErr
 		}
 		return false, nil
@@ -82,7 +95,7 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	if err != nil {
 		return start{}, err
 	}
-	position, err := backup.LastWhole(positions, p.certain.Last, func(position uint64) (bool, error) {
+	position, isFound, err := backup.LastWhole(positions, p.certain.Last, func(position uint64) (bool, error) {
 		snapshot := p.Root().Snapshot(g, position)
 		if whole, err := p.readSnapshot(ctx, g, position); !whole || err != nil {
 			return false, err
@@ -92,18 +105,19 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	if err != nil {
 		return start{}, err
 	}
-	_, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, position)
-	if gap == nil && position > 0 {
-		return start{position: position}, nil
+	_, gap := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, position)
+	if gap == nil && isFound {
+		return start{position: position, isSnapshot: true}, nil
 	}
+	checkGenesis := sync.OnceValue(func() error { _, err := p.imports.OfGroup(ctx, g); return err })
 	for _, h := range p.hostsOf(g) {
 		at := min(h.origin.Position, p.certain.Last, p.doubtful-1)
-		if _, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, at); gap != nil || at == 0 {
+		if _, gap := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, at); gap != nil || at == 0 && checkGenesis() == nil {
 			continue
 		}
 		usable, err := isUsable(at, p.checkHost(ctx, h, at))
 		if usable {
-			return start{at, h}, nil
+			return start{position: at, host: h}, nil
 		} else if ctx.Err() != nil {
 			return start{}, ctx.Err()
 		} else if err != nil {
@@ -113,7 +127,7 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	if gap != nil {
 		return start{}, cmp.Or(unlinked, fmt.Errorf("%w, or give the folder of one of the group's hosts with --log", gap))
 	}
-	if _, err := p.imports.OfGroup(ctx, g); err != nil {
+	if err := checkGenesis(); err != nil {
 		return start{}, cmp.Or(unlinked, fmt.Errorf("group %d has no snapshot, so give the folder of one of its hosts with --log, or else its import: %w", g, err))
 	}
 	if unlinked != nil {
@@ -145,8 +159,8 @@ func (p *plan) hostsOf(g entry.Group) []*survivingHost {
 
 // checkHost makes sure that a survivor has a whole copy as of a position, which history confirms.
 func (p *plan) checkHost(ctx context.Context, h *survivingHost, at entry.Position) error {
-	if h.position != at {
-		if err := p.past().CheckStoreLinked(ctx, h.state, h.origin); errors.Is(err, backup.ErrUnlinked) && p.hasAllFor(h.group) {
+	if h.copied.Path == "" || h.position != at {
+		if err := p.past().CheckStoreLinked(ctx, h.state, h.origin); errors.Is(err, backup.ErrUnlinked) && p.hasAllFor(ctx, h.group) {
 			return err // and spare the copy
 		}
 		h.copied, h.position = p.work.Numbered("host-", uint64(slices.Index(p.hosts, h))), at
@@ -163,8 +177,8 @@ func (p *plan) checkHost(ctx context.Context, h *survivingHost, at entry.Positio
 }
 
 // hasAllFor reports whether a group can be replayed from its beginning.
-func (p *plan) hasAllFor(g entry.Group) bool {
-	_, gap := backup.CheckGroupFrom(p.sealed, p.saved, g, 0)
+func (p *plan) hasAllFor(ctx context.Context, g entry.Group) bool {
+	_, gap := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, 0)
 	return gap == nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 )
@@ -18,7 +19,7 @@ import (
 
 // carryArchive makes a copy of an archive's store that ends where a restored store does.
 // That one is linked to history, and the two must have the same tally: the digests of the state and of every outcome since the genesis.
-func carryArchive(ctx context.Context, p backup.Past, id backup.Identity, g entry.Group, archive, copied, restored backup.Folder) (isRewound bool, _ error) {
+func carryArchive(ctx context.Context, p backup.Past, id backup.Identity, l *ledger.Ledger, g entry.Group, archive, copied, restored backup.Folder) (isRewound bool, _ error) {
 	if err := archive.CopyTo(copied); err != nil {
 		return false, err
 	}
@@ -40,7 +41,7 @@ func carryArchive(ctx context.Context, p backup.Past, id backup.Identity, g entr
 	if err := p.CheckOrigin(ctx, g, archive, origin); err != nil && !errors.Is(err, backup.ErrUnlinked) {
 		return false, err
 	}
-	end, err := replay(ctx, p.Backup, id, p.Sealed, g, copied, at)
+	end, err := replay(ctx, p.Backup, id, p.Sealed, l, g, copied, at)
 	if err != nil {
 		return false, err
 	}

@@ -42,6 +42,7 @@ func restoreHost(ctx context.Context, b *backup.Backup, self cluster.Node, targe
 		return 0, err
 	}
 	defer own.Close()
+	l := b.LoadLedger(id) // before history's listing, and only once, since a running backup moves it on
 	sealed, err := b.History(ctx, id)
 	if err != nil {
 		return 0, err
@@ -56,12 +57,12 @@ func restoreHost(ctx context.Context, b *backup.Backup, self cluster.Node, targe
 		return 0, err
 	}
 	known := backup.Past{Backup: b, Sealed: sealed, Lineage: id.Lineage(), End: sealed.End(), GoesOn: true}
-	position, err := takeOut(ctx, known, id, g, state, b.FindImport(work))
+	position, err := takeOut(ctx, known, l, g, state, b.FindImport(work))
 	if err == nil {
-		err = checkPassed(ctx, b, id, sealed, g, position)
+		err = checkPassed(ctx, b, id, sealed, l, g, position)
 	}
 	if err == nil {
-		position, err = replay(ctx, b, id, sealed, g, state, position)
+		position, err = replay(ctx, b, id, sealed, l, g, state, position)
 	}
 	if err != nil {
 		return 0, err
@@ -85,7 +86,7 @@ func restoreHost(ctx context.Context, b *backup.Backup, self cluster.Node, targe
 			continue
 		}
 		copied := work.In("archive")
-		isRewound, err := carryArchive(ctx, known, id, g, archive, copied, state)
+		isRewound, err := carryArchive(ctx, known, id, l, g, archive, copied, state)
 		if err != nil {
 			return 0, fmt.Errorf("%s may be the last copy of old state, which the backup lacks, so nothing was changed. It can't go on as it is: "+
 				"to do without it, move it away and run this again. The trouble: %w", archive.Path, err)
@@ -155,8 +156,8 @@ func adoptCopy(f backup.Folder) error {
 
 // takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
 // It passes over snapshots that no hash links to history, and asks about the first if history does not lead on from an earlier state.
-func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Group, state backup.Folder, imports *backup.ImportFinder) (entry.Position, error) {
-	root, l := p.Root(), p.LoadLedger(id)
+func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group, state backup.Folder, imports *backup.ImportFinder) (entry.Position, error) {
+	root := p.Root()
 	positions, err := root.Snapshots(g)
 	if err != nil {
 		return 0, err
@@ -165,7 +166,7 @@ func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Gro
 		positions = coveringRetention(ctx, p, l, g, positions)
 	}
 	var unlinked error
-	position, err := backup.LastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
+	position, isFound, err := backup.LastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
 		snapshot := root.Snapshot(g, number)
 		// An uploaded snapshot has no results, so history must have them all.
 		if entry.Position(number) > p.End.Last && (snapshot.IsUploaded() || !p.GoesOn) {
@@ -186,14 +187,14 @@ func takeOut(ctx context.Context, p backup.Past, id backup.Identity, g entry.Gro
 			return true, err
 		}
 		p.Log.Warn("looking for an earlier state", "why", err)
-		if _, gap := backup.CheckGroupFrom(p.Sealed, l, g, entry.Position(number)); gap == nil {
+		if _, gap := backup.CheckGroupFrom(ctx, p.Sealed, l, g, entry.Position(number)); gap == nil {
 			unlinked = cmp.Or(unlinked, err)
 		}
 		return false, nil
 	})
-	if _, gap := backup.CheckGroupFrom(p.Sealed, l, g, position); err != nil || gap != nil {
+	if _, gap := backup.CheckGroupFrom(ctx, p.Sealed, l, g, position); err != nil || gap != nil {
 		return 0, cmp.Or(err, unlinked, gap)
-	} else if position > 0 {
+	} else if isFound {
 		return position, nil
 	}
 	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
@@ -214,7 +215,7 @@ func coveringRetention(ctx context.Context, p backup.Past, l *ledger.Ledger, g e
 	chosen := 0
 	for ; chosen+1 < len(positions); chosen++ {
 		snapshot := p.Root().Snapshot(g, positions[chosen])
-		_, gap := backup.CheckGroupFrom(p.Sealed, l, g, entry.Position(positions[chosen+1]))
+		_, gap := backup.CheckGroupFrom(ctx, p.Sealed, l, g, entry.Position(positions[chosen+1]))
 		if gap != nil || !snapshot.IsUploaded() {
 			break
 		}
@@ -230,9 +231,8 @@ func coveringRetention(ctx context.Context, p backup.Past, l *ledger.Ledger, g e
 }
 
 // replay brings a store from its position to the end of history, and returns that.
-func replay(ctx context.Context, b *backup.Backup, id backup.Identity, sealed *catalog.Catalog, g entry.Group, state backup.Folder, from entry.Position) (position entry.Position, err error) {
-	l := b.LoadLedger(id)
-	if position, err = backup.CheckGroupFrom(sealed, l, g, from); err != nil {
+func replay(ctx context.Context, b *backup.Backup, id backup.Identity, sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, state backup.Folder, from entry.Position) (position entry.Position, err error) {
+	if position, err = backup.CheckGroupFrom(ctx, sealed, l, g, from); err != nil {
 		return 0, err
 	}
 	source, err := b.OpenStore()

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/ops/backup"
 )
 
@@ -36,12 +37,12 @@ func FirstUnchecked(b *backup.Backup, id backup.Identity) (first entry.Position)
 
 // checkPassed runs a group's records again that its snapshot has passed, if a recovery may have sealed them unchecked.
 // It always takes the last ones too, since an earlier release's recovery leaves no note.
-func checkPassed(ctx context.Context, b *backup.Backup, id backup.Identity, sealed *catalog.Catalog, g entry.Group, snapshot entry.Position) error {
+func checkPassed(ctx context.Context, b *backup.Backup, id backup.Identity, sealed *catalog.Catalog, l *ledger.Ledger, g entry.Group, snapshot entry.Position) error {
 	if id.Former == nil {
 		return nil
 	}
 	last, unchecked := min(snapshot, sealed.End().Last), FirstUnchecked(b, id)
-	runners := b.NewRunners(sealed, b.LoadLedger(id))
+	runners := b.NewRunners(sealed, l)
 	for after := backup.PastGaps(sealed, min(unchecked-1, last-min(last, backup.ComparedPositions))); after < last; {
 		records, through, err := sealed.Share(ctx, g, after)
 		records = slices.DeleteFunc(records, func(r *segment.Record) bool { return r.Entry.Position > last })

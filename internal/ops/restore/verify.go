@@ -55,12 +55,20 @@ func Verify(ctx context.Context, b *backup.Backup, g entry.Group, scratch backup
 		return nil, fmt.Errorf("there is no group %d", g)
 	}
 	b.Network.SetLog(id.Log)
+	state, l := scratch.In("state"), b.LoadLedger(id)
 	r := &rehearsal{Backup: b, group: g, sealed: catalog.New(remote.Store(b.Network), b.Cluster)}
 	if err := r.awaitHistory(ctx); err != nil {
 		return nil, fmt.Errorf("asking the network for the history of log %016x, which the backup is of: %w", id.Log, err)
 	}
-	state, l := scratch.In("state"), b.LoadLedger(id)
-	from, err := takeOut(ctx, backup.Past{Backup: b, Sealed: r.sealed, Lineage: id.Lineage(), End: r.sealed.End()}, id, g, state, b.FindImport(scratch))
+	indexed := catalog.New(remote.WithIndexes(b.Network), b.Cluster) // an idle group's snapshot may end in a block that is dropped
+	if err := indexed.Refresh(ctx, false); err != nil {
+		return nil, err
+	}
+	from, err := takeOut(ctx, backup.Past{Backup: b, Sealed: indexed, Lineage: id.Lineage(), End: r.sealed.End()}, l, g, state, b.FindImport(scratch))
+	if err != nil {
+		return nil, err
+	}
+	idleThrough, err := backup.CheckGroupFrom(ctx, indexed, l, g, from)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +76,7 @@ func Verify(ctx context.Context, b *backup.Backup, g entry.Group, scratch backup
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
-	r.Position, r.runners = max(from, min(l.IdleThrough(g, from), r.sealed.End().Last)), b.NewRunners(r.sealed, l)
+	r.Position, r.runners = max(from, min(idleThrough, r.sealed.End().Last)), b.NewRunners(r.sealed, l)
 	if err := errors.Join(r.store.Apply(nil, r.Position), r.replay(ctx)); err != nil {
 		return nil, err
 	}
