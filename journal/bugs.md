@@ -566,6 +566,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [609](bug-609-a-recovery-gave-up-a-removed-groups-snapshots.md) | A recovery set aside the kept snapshots of a removed group | fixed |
 | [611](bug-611-verify-saw-no-index.md) | `weft verify --group` failed for an idle group after a drop | fixed |
 | [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
+| [637](bug-637-a-page-of-the-stream-never-ended.md) | The stream stopped for every reader who resumed before a batch that deploys contracts and calls them | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |

@@ -68,7 +68,11 @@ func (h *historian) serve() {
 		h.metrics.receipts.Inc()
 		return receipts.of(ctx, r)
 	})
+	sealSoon := h.sealer()
 	handle(h, protocol.Inputs, func(ctx context.Context, request *protocol.AwaitRequest) (*protocol.InputsReply, error) {
+		if end := h.catalog.End(); request.Position > end.Last { // a stream waits, since a group is down
+			sealSoon(end.LastBlock + 1)
+		}
 		r, err := h.record(ctx, request.Position)
 		if err != nil {
 			return nil, err
@@ -110,7 +114,6 @@ func (h *historian) serve() {
 		h.wanted.Store(request.Number)
 		return &protocol.None{}, nil
 	})
-	sealSoon := h.sealer()
 	h.serveProofs(sealSoon)
 	h.serveActivity(large, receipts, sealSoon)
 	h.catalog.ServeCopies(h.env.Server)

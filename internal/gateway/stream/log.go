@@ -1,8 +1,10 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +21,6 @@ import (
 	"weft.dev/weft/internal/platform/codecache"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/platform/workers"
 )
 
@@ -28,9 +29,7 @@ const (
 	stretchPatience = 10 * peers.Patience
 	// Forerunners that have not answered in forerunnersTimeout are left alone for forerunnersRest.
 	forerunnersTimeout, forerunnersRest = 4 * protocol.RunsPatience, time.Second
-	// hostsTimeout is when history is asked for what the hosts have not given.
-	hostsTimeout    = time.Second
-	cachedCodeBytes = 64 << 20
+	cachedCodeBytes                     = 64 << 20
 )
 
 // An Encoder makes a transaction of an entry that is not void, and its whole outcome.
@@ -116,7 +115,13 @@ func (l *Log) transactions(ctx context.Context, part entry.CompressedPart) ([]Tr
 	}
 	x := l.executors.Get().(*execute.Executor)
 	defer l.executors.Put(x)
-	return all, l.compute(ctx, x, l.adopt(ctx, x, lacking))
+	if err = l.compute(ctx, x, l.adopt(ctx, x, lacking)); err == nil {
+		return all, nil
+	}
+	if unmade := slices.IndexFunc(all, func(t Transaction) bool { return t.Position == 0 }); unmade >= 0 {
+		all = all[:unmade]
+	}
+	return all, err
 }
 
 // adopt takes the outcomes that forerunners have, and returns the other entries.
@@ -168,19 +173,13 @@ func adopted(x *execute.Executor, s settled, run *protocol.Forerun) *entry.Outco
 }
 
 // compute runs entries. Those whose settlements don't vouch for all of the outcome, as the first releases' don't, are run on another machine too.
-func (l *Log) compute(ctx context.Context, x *execute.Executor, all []settled) (err error) {
-	if len(all) == 0 {
-		return nil
+// Even if it fails, it finishes as many of the first as it can.
+func (l *Log) compute(ctx context.Context, x *execute.Executor, all []settled) error {
+	ready, unfetched := l.fetch(ctx, all)
+	if len(ready) == 0 {
+		return unfetched
 	}
-	for i := range all {
-		if all[i].Inputs, err = l.inputsOf(ctx, all[i].Entry, all[i].note); err != nil {
-			return err
-		}
-	}
-	unmatched, runs, err := l.run(ctx, x, all)
-	if err != nil {
-		return err
-	}
+	unmatched, runs, unrun := l.run(ctx, x, ready)
 	agreed, err := l.referee.Agree(ctx, runs...)
 	for i, o := range agreed {
 		s := unmatched[i]
@@ -189,7 +188,7 @@ func (l *Log) compute(ctx context.Context, x *execute.Executor, all []settled) (
 		}
 		*s.to = l.encode(s.Entry, o)
 	}
-	return err
+	return cmp.Or(err, unrun, unfetched)
 }
 
 // run finishes the entries whose outcomes their settlements cover. It returns the others, with their runs.
@@ -215,69 +214,4 @@ func (l *Log) run(ctx context.Context, x *execute.Executor, all []settled) (unma
 		}
 	}
 	return unmatched, runs, nil
-}
-
-// inputsOf returns a value for each claim. A settlement rarely lacks them: see entry.PackInputs.
-func (l *Log) inputsOf(ctx context.Context, e *entry.Entry, note *entry.Settlement) ([]common.Hash, error) {
-	if inputs, ok := e.UnpackInputs(note.Inputs); ok {
-		return inputs, nil
-	}
-	if inputs, err := l.readInputs(ctx, e); err == nil {
-		return inputs, nil
-	}
-	reply, err := peers.Ask(ctx, l.network.History(), protocol.Inputs, &protocol.AwaitRequest{Position: e.Position}, hostsTimeout)
-	if err != nil { // which is not for good, whatever history says
-		return nil, fmt.Errorf("neither hosts nor history give the inputs of position %d: %v", e.Position, err)
-	}
-	return reply.Inputs, nil
-}
-
-// readInputs asks the hosts for the keys that have writers.
-func (l *Log) readInputs(ctx context.Context, e *entry.Entry) ([]common.Hash, error) {
-	ctx, cancel := context.WithTimeout(ctx, hostsTimeout)
-	defer cancel()
-	inputs, written := make([]common.Hash, len(e.Claims)), map[entry.Group][]int{}
-	for i, c := range e.Claims {
-		if inputs[i] = c.Value; c.Writer != 0 {
-			written[c.Group] = append(written[c.Group], i)
-		}
-	}
-	for g, claims := range written {
-		request := &protocol.ReadRequest{At: e.Position - 1}
-		for _, i := range claims {
-			request.Keys = append(request.Keys, e.Claims[i].Key)
-		}
-		reply, err := peers.Ask(ctx, l.network.Hosts(g), protocol.Read, request, peers.Patience)
-		if err != nil {
-			return nil, err
-		}
-		for k, i := range claims {
-			inputs[i] = reply.Values[k]
-		}
-	}
-	return inputs, nil
-}
-
-// code waits for code until the context ends.
-func (l *Log) code(ctx context.Context, w *entry.Work, hash common.Hash) ([]byte, bool) {
-	if code, ok := l.codes.Get(hash); ok {
-		return code, true
-	}
-	for {
-		asking, cancel := context.WithTimeout(ctx, hostsTimeout)
-		code, err := l.network.OldCode(asking, w, hash)
-		if cancel(); err != nil {
-			var reply *protocol.CodeReply
-			if reply, err = peers.AskHistory(ctx, l.network, protocol.Code, &protocol.CodeRequest{Hash: hash}); err == nil {
-				code = reply.Code
-			}
-		}
-		if err == nil {
-			l.codes.Add(hash, code)
-			return code, true
-		}
-		if !wait.For(ctx, retryPause) {
-			return nil, false
-		}
-	}
 }

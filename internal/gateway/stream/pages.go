@@ -27,7 +27,7 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// pagesAtOnce bounds the pages that are being made. One client may begin half of them.
 	pagesAtOnce = 8
-	// pageTimeout is for making one. The streams that wait for it then try again.
+	// pageTimeout is for making one. It then ends with the last transaction that it has, and the streams try again from there.
 	pageTimeout = 15 * time.Second
 	// keptBytes and keptPages bound the finished pages. They let streams that are a few seconds apart share their work.
 	keptBytes, keptPages = 128 << 20, 512
@@ -48,7 +48,7 @@ type Stretch struct {
 	Last entry.Position
 	// IsFull means that more may be settled already.
 	IsFull bool
-	// Transactions returns all of the stretch's, in order. It may take far longer than the rest.
+	// Transactions returns all of the stretch's, in order. It may take far longer than the rest. With an error, it may return the first few.
 	Transactions func(context.Context) ([]Transaction, error)
 }
 
@@ -94,14 +94,16 @@ type page struct {
 	after entry.Position
 
 	cut    chan struct{}
-	last   entry.Position // until then it is after. The hub's lock guards it too
+	last   entry.Position // of the stretch. Until then it is after
 	isFull bool
 	cutErr error
 
 	done         chan struct{}
 	transactions []Transaction
-	bytes        int // the hub's lock guards it too
-	err          error
+	// through is the last position that the page has, or hopes to have. It is before last only with an error. The hub's lock guards it too.
+	through entry.Position
+	bytes   int // likewise
+	err     error
 }
 
 // NewHub returns one that works until the context ends.
@@ -116,8 +118,9 @@ func NewHub(ctx context.Context, config Config) *Hub {
 }
 
 // pageAfter returns a page that has been cut, and has the position after the given one unless that is not settled.
-func (h *Hub) pageAfter(ctx context.Context, client string, after entry.Position) (*page, error) {
-	p, _ := h.find(after, false)
+// An unfinished page that begins earlier may run out of time before it gets there, so a retry takes none.
+func (h *Hub) pageAfter(ctx context.Context, client string, after entry.Position, isRetry bool) (*page, error) {
+	p, _ := h.find(after, isRetry, false)
 	if p == nil {
 		// The turn comes first, so that no page which others may need waits for one client's turn.
 		turn, endTurn := context.WithCancel(h.ctx)
@@ -129,7 +132,7 @@ func (h *Hub) pageAfter(ctx context.Context, client string, after entry.Position
 		}
 		keepTurn()
 		var isNew bool
-		if p, isNew = h.find(after, true); isNew {
+		if p, isNew = h.find(after, isRetry, true); isNew {
 			go h.make(p, client, endTurn)
 		} else {
 			endTurn()
@@ -144,11 +147,11 @@ func (h *Hub) pageAfter(ctx context.Context, client string, after entry.Position
 }
 
 // find returns a page that has the position after the given one, or will if that is settled.
-func (h *Hub) find(after entry.Position, mayAdd bool) (_ *page, isNew bool) {
+func (h *Hub) find(after entry.Position, isRetry, mayAdd bool) (_ *page, isNew bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for i, p := range slices.Backward(h.pages) {
-		if p.after == after || p.after < after && after < p.last {
+		if isInside := p.after < after && after < p.through; p.after == after || isInside && (p.bytes > 0 || !isRetry) {
 			h.pages = append(slices.Delete(h.pages, i, i+1), p)
 			return p, false
 		}
@@ -156,7 +159,7 @@ func (h *Hub) find(after entry.Position, mayAdd bool) (_ *page, isNew bool) {
 	if !mayAdd {
 		return nil, false
 	}
-	p := &page{after: after, last: after, cut: make(chan struct{}), done: make(chan struct{})}
+	p := &page{after: after, last: after, through: after, cut: make(chan struct{}), done: make(chan struct{})}
 	h.pages = append(h.pages, p)
 	return p, true
 }
@@ -192,7 +195,7 @@ func (h *Hub) noteCut(p *page, stretch Stretch, askedAt time.Time, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if p.cutErr = err; err == nil {
-		p.last, p.isFull = stretch.Last, stretch.IsFull
+		p.last, p.through, p.isFull = stretch.Last, stretch.Last, stretch.IsFull
 	}
 	if err == nil && !p.isFull && p.last >= h.edge {
 		h.edge, h.polledAt = p.last, askedAt
@@ -210,7 +213,11 @@ func (h *Hub) noteDone(p *page) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if p.bytes, h.bytes = bytes, h.bytes+bytes; p.err != nil {
+	p.bytes, h.bytes = bytes, h.bytes+bytes
+	if n := len(p.transactions); p.err != nil && n > 0 {
+		p.through = p.transactions[n-1].Position
+	} else if p.err != nil {
+		p.through = p.after
 		h.drop(p)
 	}
 	h.trim()

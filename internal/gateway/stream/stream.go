@@ -81,7 +81,7 @@ func (h *Hub) Open(ctx context.Context, client string, query Query) (*Stream, er
 		h.memory.Return(client, bytes)
 		h.count(-1)
 	}
-	if _, err := h.pageAfter(ctx, client, query.After); err != nil {
+	if _, err := h.pageAfter(ctx, client, query.After, false); err != nil {
 		leave()
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (s *Stream) run(ctx context.Context) error {
 	}
 	for failingSince := (time.Time{}); ; {
 		began := time.Now()
-		next, through, err := s.next(ctx)
+		next, through, err := s.next(ctx, !failingSince.IsZero())
 		if err == nil {
 			failingSince, s.scanned = time.Time{}, through
 			if len(next) == 0 && time.Since(s.toldAt) < quietInterval {
@@ -147,27 +147,27 @@ func (s *Stream) run(ctx context.Context) error {
 
 // next returns the selected transactions after scanned, up to a position. They fit in a message.
 // It keeps no page for longer, since the reader may take any time over that.
-func (s *Stream) next(ctx context.Context) (selected []Transaction, through entry.Position, _ error) {
+func (s *Stream) next(ctx context.Context, isRetry bool) (selected []Transaction, through entry.Position, _ error) {
 	if err := s.hub.config.Work.Pay(ctx, s.client, messageCost); err != nil {
 		return nil, 0, err
 	}
-	p, err := s.hub.pageAfter(ctx, s.client, s.scanned)
+	p, err := s.hub.pageAfter(ctx, s.client, s.scanned, isRetry)
 	if err != nil {
 		return nil, 0, err
 	}
 	for i, ahead := 0, p; i < pagesAhead && err == nil && ahead.isFull; i++ {
-		ahead, err = s.hub.pageAfter(ctx, s.client, ahead.last) // a failure counts when that page's turn comes
+		ahead, err = s.hub.pageAfter(ctx, s.client, ahead.last, false) // a failure counts when that page's turn comes
 	}
 	select {
 	case <-p.done:
 	case <-ctx.Done():
 		return nil, 0, ctx.Err()
 	}
-	if p.err != nil {
+	if p.err != nil && p.through <= s.scanned {
 		return nil, 0, p.err
 	}
 	rest := p.transactions[sort.Search(len(p.transactions), func(i int) bool { return p.transactions[i].Position > s.scanned }):]
-	through, bytes := p.last, 0
+	through, bytes := p.through, 0
 	for i, t := range rest {
 		if !s.selects(&t) {
 			continue

@@ -34,6 +34,7 @@ type fakeLog struct {
 	end           entry.Position
 	failure       error
 	failsEvery    int // of both steps together
+	mostMade      int // of one stretch's transactions, unless it is 0
 	asked, steps  int
 	madePositions int
 }
@@ -74,7 +75,14 @@ func (l *fakeLog) stretch(_ context.Context, after entry.Position) (s Stretch, _
 				all = append(all, Transaction{p, fmt.Appendf(nil, `[%d,"%s"]`, p, strings.Repeat("x", l.padding)), []common.Address{{byte(p % 10)}}})
 			}
 		}
-		return all, l.step()
+		if l.mostMade > 0 && len(all) > l.mostMade {
+			time.Sleep(pageTimeout)
+			return all[:l.mostMade], context.DeadlineExceeded
+		}
+		if err := l.step(); err != nil {
+			return nil, err
+		}
+		return all, nil
 	}
 	return s, l.step()
 }
@@ -154,6 +162,22 @@ func TestStreamsMissAndRepeatNothingThoughTheSourceFails(t *testing.T) {
 			time.Sleep(7 * time.Millisecond)
 		}
 		readers.Wait()
+	})
+}
+
+// Bug 637.
+func TestAPageThatRunsOutOfTimeKeepsWhatItHasFinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLog(t, 450)
+		l.mostMade = 9
+		var readers sync.WaitGroup
+		for i := range uint64(3) {
+			r := l.mustFollow(i*37, i)
+			defer r.Close()
+			readers.Go(func() { r.readThrough(450) })
+		}
+		readers.Wait()
+		time.Sleep(pageTimeout) // for the pages that were begun ahead
 	})
 }
 

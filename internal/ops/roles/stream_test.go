@@ -109,3 +109,26 @@ func TestAStreamIsTheSameFromForerunnersAndFromItsOwnRuns(t *testing.T) {
 		}
 	}
 }
+
+// Bug 637. No settlement states the inputs of these calls, no forerunner has them any more, and the log has none of their code.
+func TestAStreamPassesCallsOfNewContractsWhileTheirGroupIsDown(t *testing.T) {
+	if clocktest.Run(t, TestAStreamPassesCallsOfNewContractsWhileTheirGroupIsDown) {
+		return
+	}
+	r, key := startReader(t, cluster.Shape{Gateways: 1, History: 1}), cluster.DevKeys()[0]
+	var batch []rpc.BatchElem
+	for nonce := range uint64(80) {
+		tx := &types.LegacyTx{Nonce: nonce, Gas: 500_000, Data: program.New().ReturnViaCodeCopy(program.New().Sstore(1, nonce+1).Bytes()).Bytes()}
+		if nonce%2 == 1 {
+			tx.To, tx.Data = new(crypto.CreateAddress(addressOf(key), nonce-1)), nil
+		}
+		batch = append(batch, rpc.BatchElem{Method: "eth_sendRawTransactionSync", Args: []any{r.sign(key, tx)}, Result: new(any)})
+	}
+	must(t, r.BatchCall(batch))
+	fresh := streamed(t, r.Client, object{"after": 0}, len(batch))
+	time.Sleep(10 * time.Second)
+	r.stopAll(cluster.Host)
+	if again := streamed(t, r.Client, object{"after": 0}, len(batch)); !slices.Equal(again, fresh) {
+		t.Errorf("first came\n%s\nand later\n%s", fresh, again)
+	}
+}
