@@ -11,6 +11,8 @@ The cores take a client's calls in turn, so all its estimates were at that stage
 | Turns that all clients share | Two clients with slow calls could hold them all |
 | **Eight turns for each client, and count the bytes** | Chosen. An estimate that waits has only digests. It runs its try again for the parts |
 
+That alone left the tester's case at 1,210 MiB, nearly all of it garbage: each traced run made two copies of 64 KiB of choices, which were mostly zeros. A judge now has one such table, and its parts list only the places that its runs have used.
+
 **The same mistake elsewhere.** `eth_simulateV1` and `eth_createAccessList` counted only the keys that they fetched. Under an override of all storage they fetch none. Now the first counts what each call has changed, and the second its list.
 
 **Cost.** One more plain run for a try that differs. Those two methods reach a small `replyBytes` sooner.

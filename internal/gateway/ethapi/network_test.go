@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -174,4 +175,26 @@ func TestWhatACallKeepsOfOverriddenStorageIsCounted(t *testing.T) {
 			t.Errorf("%s gives %.200s", one["method"], reply.Raw)
 		}
 	}
+}
+
+// Bug 680. The first calls put their client in debt for a second or more, so the others wait until their outputs may be encoded.
+func TestACallThatWaitsToBeEncodedKeepsOnlyItsOutput(t *testing.T) {
+	if clocktest.Run(t, TestACallThatWaitsToBeEncodedKeepsOnlyItsOutput) {
+		return
+	}
+	n, to := start(t, cluster.Limits{ReplyBytes: 1 << 20}), common.Address{7}
+	calls := func(count int, code *program.Program) []object {
+		return slices.Repeat([]object{request("eth_call", object{"to": to}, "latest", object{to.Hex(): object{"code": hexutil.Bytes(code.Bytes())}})}, count)
+	}
+	for range 20 {
+		n.ask(calls(1, program.New().Return(0, 4_000_000)))
+	}
+	before := liveBytes()
+	var waiting sync.WaitGroup
+	waiting.Go(func() { n.ask(calls(12, program.New().Push(3_000_000).Op(vm.PUSH0, vm.LOG0).Return(0, 40_000))) })
+	time.Sleep(500 * time.Millisecond)
+	if held := liveBytes() - before; held > 12<<20 {
+		t.Errorf("the calls hold %d bytes", held)
+	}
+	waiting.Wait()
 }

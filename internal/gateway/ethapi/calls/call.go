@@ -202,13 +202,18 @@ func (e eth) call(ctx context.Context, args Args, r *ethapi.BlockRef, overrides 
 	if isLatest := ethapi.OrLatest(r) == (ethapi.BlockRef{}); isLatest && ethapi.OrZero(block).Number == nil && s.namesOpenBlock(result) {
 		return e.call(ctx, args, &ethapi.BlockRef{WholeBlock: true}, overrides, block)
 	}
-	if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
+	if result, err = keepOutput(ctx, result); err != nil {
 		return nil, err
 	}
 	if err := e.AwaitEncoding(ctx, 2*len(result.Output)); err != nil {
 		return nil, err
 	}
 	return result.Output, failure(result)
+}
+
+// keepOutput returns what a reply needs of a result, and counts that. The rest, such as megabytes of logs, must not wait with it.
+func keepOutput(ctx context.Context, result *evm.Result) (*evm.Result, error) {
+	return &evm.Result{Err: result.Err, Output: result.Output}, share.Reserve(ctx, 2*len(result.Output))
 }
 
 // namesOpenBlock reports whether a run returns the number of a block that may take more transactions, as a multicall's does.
@@ -277,10 +282,8 @@ func (s *Simulation) leastGas(ctx context.Context, least, most uint64) (gas uint
 	case errors.Is(result.Err, evm.ErrOutOfGas), errors.Is(result.Err, evm.ErrIntrinsicGas), errors.Is(result.Err, evm.ErrFloorDataGas):
 		return 0, fmt.Errorf("gas required exceeds allowance (%d)", most), nil
 	case result.Err != nil:
-		if err := share.Reserve(ctx, 2*len(result.Output)); err != nil {
-			return 0, nil, err
-		}
-		return 0, failedRun{&evm.Result{Err: result.Err, Output: result.Output}}, nil
+		result, err = keepOutput(ctx, result)
+		return 0, failedRun{result}, err
 	}
 	// Success is not enough, since a caller may go on after an inner call has run out of gas. A try must have the effects of that run.
 	judge := &gasJudge{s: s, most: most, wanted: effectsOf(result).summary}

@@ -57,6 +57,34 @@ func effectsOf(result *evm.Result) (e effects) {
 	return e
 }
 
+// part returns zero for a place of evm.Choices that only later runs have used.
+func (e *effects) part(i int) uint32 {
+	if i >= len(e.parts) {
+		return 0
+	}
+	return e.parts[i]
+}
+
+// A choiceList makes parts of the choices of one call's runs. Most places are never used, so it lists them as runs first use them.
+type choiceList struct {
+	made     evm.Choices // by the last run
+	isListed [len(evm.Choices{})]bool
+	places   []uint16
+}
+
+func (l *choiceList) appendTo(parts []uint32) []uint32 {
+	for place := range l.made {
+		if l.made[place] != 0 && !l.isListed[place] {
+			l.isListed[place], l.places = true, append(l.places, uint16(place))
+		}
+	}
+	parts = slices.Grow(parts, len(l.places))
+	for _, place := range l.places {
+		parts = append(parts, l.made[place])
+	}
+	return parts
+}
+
 // gasProbes are enough that a part with only two values is hardly ever taken for a steady one.
 const gasProbes = 20
 
@@ -68,11 +96,11 @@ type gasProber struct {
 	most, span uint64  // the probes go down from the most by the span
 	all, last  effects // with the most gas, and in the last probe
 	probes     uint64
-	changes    []uint8 // of each part
+	changes    []uint8 // of each part that has been seen
 }
 
 func newGasProber(most, span uint64, all effects, run func(gas uint64) (effects, error)) *gasProber {
-	return &gasProber{run: run, most: most, span: span, all: all, last: all, changes: make([]uint8, len(all.parts))}
+	return &gasProber{run: run, most: most, span: span, all: all, last: all}
 }
 
 // isEnough reports whether a run had the effects of that with all the gas, but for such parts. One of those might hide that a call has failed, so no more may.
@@ -80,8 +108,8 @@ func (p *gasProber) isEnough(got *effects) (bool, error) {
 	if !got.isLike(p.all.summary) {
 		return false, nil
 	}
-	for i, part := range p.all.parts {
-		for got.parts[i] != part && p.changes[i] < 2 {
+	for i := range max(len(got.parts), len(p.all.parts)) {
+		for got.part(i) != p.all.part(i) && (i >= len(p.changes) || p.changes[i] < 2) {
 			if p.probes == gasProbes {
 				return false, nil
 			}
@@ -109,8 +137,9 @@ func (p *gasProber) probe() error {
 	if p.probes++; err != nil || !next.hasDone(p.all.summary) {
 		return err
 	}
+	p.changes = append(p.changes, make([]uint8, len(next.parts)-len(p.changes))...)
 	for i, part := range next.parts {
-		if part != p.last.parts[i] {
+		if part != p.last.part(i) {
 			p.changes[i]++
 		}
 	}

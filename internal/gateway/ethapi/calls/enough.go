@@ -22,7 +22,8 @@ type gasJudge struct {
 	wanted summary // with the most gas
 
 	// These are set when the first try differs.
-	ends    []func()   // give back its turn and its memory
+	ends    []func() // give back its turn and its memory
+	choices *choiceList
 	path    evm.Path   // with the most gas
 	steered *gasProber // of runs that are kept on that path
 	// These are of true runs, without and with their choices. They find dice, which fall otherwise with hardly less gas. Two amounts
@@ -105,11 +106,12 @@ func (j *gasJudge) prepare(ctx context.Context) error {
 		return err
 	}
 	j.ends = append(j.ends, func() { endTurn(0) }) // the cores charge for its runs
+	j.choices = new(choiceList)
 	all, err := j.trace(ctx, j.most, j.path.Hooks)
 	if err != nil {
 		return err
 	}
-	release, err := share.Hold(ctx, keptEffects*partBytes*len(all.parts)+keptPaths*j.path.Bytes())
+	release, err := share.Hold(ctx, keptEffects*partBytes*(all.shape.parts+len(j.choices.made))+keptPaths*j.path.Bytes())
 	if err != nil {
 		return err
 	}
@@ -152,15 +154,14 @@ func (j *gasJudge) steer(ctx context.Context, gasOf *evm.Path) (effects, error) 
 // trace returns the effects and choices with an amount of gas that has had its plain run.
 func (j *gasJudge) trace(ctx context.Context, gas uint64, newTracer func() *tracing.Hooks) (effects, error) {
 	j.s.Message.Gas = gas
-	var made *evm.Choices
 	result, err := j.s.observeAgain(ctx, func() *tracing.Hooks {
-		made = new(evm.Choices)
-		return made.Hooks(newTracer())
+		clear(j.choices.made[:])
+		return j.choices.made.Hooks(newTracer())
 	})
 	if err != nil {
 		return effects{}, err
 	}
 	got := effectsOf(result)
-	got.parts = append(got.parts, made[:]...)
+	got.parts = j.choices.appendTo(got.parts)
 	return got, nil
 }
