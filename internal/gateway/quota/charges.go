@@ -22,6 +22,8 @@ type charge struct {
 	voucher *voucher // of its team and sender, if any
 	vouched int64    // its part of that one's pending gas
 
+	cleared []entry.Key // see takeRoom
+
 	lingers  bool // its state is in team.lingering
 	hasEnded bool
 	position entry.Position // once it has ended; 0 if that is not known
@@ -87,6 +89,7 @@ func (c *charge) setLingers(lingers bool) {
 func (m *Meter) removeCharge(c *charge) {
 	c.setLingers(false)
 	c.setVouched(0)
+	c.returnRoom()
 	last := len(m.charges) - 1
 	m.charges[c.index] = m.charges[last]
 	m.charges[c.index].index = c.index

@@ -51,7 +51,6 @@ func TestATransactionIsNotRefusedForWhoOwnedASlotEarlier(t *testing.T) {
 
 // Both are predicted on the same head of a queue. In the lane the second clears the next entry, whoever paid for that.
 func TestOneSlotMakesRoomForOneTransaction(t *testing.T) {
-	known.Bug(t, 495).FailsWith("both were admitted")
 	admitted := false
 	synctest.Test(t, func(t *testing.T) {
 		n, _ := atItsQuota(t)
@@ -60,6 +59,31 @@ func TestOneSlotMakesRoomForOneTransaction(t *testing.T) {
 	if admitted {
 		t.Error("both were admitted")
 	}
+}
+
+// All are predicted on the queue's head, which is their team's. Each is predicted again after another has moved that head.
+func TestAnAnswerAboutOtherSlotsMakesRoomForOneTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, owner := atItsQuota(t)
+		admit := func(tx, head byte) (func(*entry.Outcome), *protocol.Refusal) {
+			move := storing(entry.KeyBytes)
+			move.growth.Clearable = append(move.growth.Clearable, storing(-entry.KeyBytes).growth.Clearable...)
+			move.cleared, move.tx = []entry.Key{{Address: dapp, Slot: common.Hash{head}}}, &evm.Tx{Hash: common.Hash{tx}}
+			defer synctest.Wait()
+			return n.meters[0].admit("a", &dapp, move)
+		}
+		admit(1, 0)
+		admit(2, 0)
+		*owner++
+		if _, refusal := admit(1, 1); refusal != nil {
+			t.Fatalf("a team can't get into a queue whose head moves faster than the hosts answer: %v", refusal)
+		}
+		for range 2 {
+			if _, refusal := admit(2, 2); refusal == nil {
+				t.Fatal("both were admitted")
+			}
+		}
+	})
 }
 
 func TestATeamGetsTheRoomThatItClearsInAGroupThatThenFails(t *testing.T) {

@@ -105,6 +105,8 @@ type team struct {
 
 	stakes    map[string]*stake        // by payer.ip
 	inquiries map[common.Hash]*inquiry // of its transactions
+	clearing  map[entry.Key]bool       // the slots that make room for its charges. See takeRoom
+	clearings uint64                   // how many charges have needed any
 }
 
 // A payer is the team that a transaction is charged to, and who sent it.
@@ -207,7 +209,11 @@ func (m *Meter) begin(p, usual payer, expected use, now time.Time) func(*entry.O
 	if !ok {
 		return nil
 	}
+	needsRoom := m.mustInquire(p, &expected) // before its own charge counts
 	c := m.addCharge(p, protocol.Usage{Gas: expected.gas, StateBytes: expected.growth.Added()}, now)
+	if needsRoom {
+		c.takeRoom(expected.cleared)
+	}
 	if p.ip != "" && expected.tx != nil {
 		c.voucher = p.vouchers[expected.tx.From]
 		c.setVouched(expected.gas)
