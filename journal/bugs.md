@@ -444,7 +444,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [481](bug-481-one-transaction-stopped-a-filter.md) | One transaction's logs stopped a filter for good | fixed |
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
 | [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
-| [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still makes room | open: [known issue](../docs/known-issues.md) |
+| [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still made room | fixed |
 | [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed, but for damage that parity can't mend: [known issue](../docs/known-issues.md) |
 | [484](bug-484-a-drop-deleted-a-damaged-segment.md) | A drop deleted a damaged segment of which no index had been made | fixed |
 | [485](bug-485-an-archive-hosts-unread-damage.md) | A drop or a removal trusted an archive host that had not read its store | fixed |
@@ -548,6 +548,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [622](bug-622-the-streams-of-a-batch.md) | One batch of traces took a gateway past 2 GB | fixed |
 | [623](bug-623-estimates-held-memory.md) | Estimates, simulations and access lists held memory that no limit counted | fixed |
 | [624](bug-624-a-call-turned-traces-off.md) | One `eth_call` turned compiled traces off, and paged the operator | fixed |
+| [680](bug-680-a-call-waited-with-its-logs.md) | A call waited with megabytes of logs that nothing counted | fixed |
+| [681](bug-681-a-client-paged-the-operator.md) | A client could page the operator by slowing down its own transactions | fixed |
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |

@@ -91,16 +91,21 @@ groups:
         annotations:
           summary: No gateway is ready.
 
+      # This and the next are silent while the only slow transactions are those that their own clients have made slow.
       - alert: WeftSlowReceipts
-        expr: histogram_quantile(0.99, sum by (le) (rate(weft_gateway_step_seconds_bucket{step="total"}[2m]))) > 0.1
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(weft_gateway_step_seconds_bucket{step="total"}[2m]))) > 0.1
+          unless (histogram_quantile(0.99, sum by (le) (rate(weft_gateway_ordinary_seconds_bucket[2m]))) <= 0.1 or sum(rate(weft_gateway_ordinary_seconds_count[2m])) == 0)
         for: 5m
         labels: {severity: page}
         annotations:
           summary: The p99 from send to receipt is {{ $value | humanizeDuration }}.
 
-      # A pause leaves a backlog too, which must then drain. A few transactions with a gap in their nonces are no news.
+      # A pause leaves a backlog too, which must then drain.
       - alert: WeftBacklogDoesNotShrink
-        expr: sum(weft_gateway_backlog) > 100 and sum(weft_gateway_backlog) > 0.9 * sum(weft_gateway_backlog offset 30s)
+        expr: |
+          sum(weft_gateway_backlog) > 100 and sum(weft_gateway_backlog) > 0.9 * sum(weft_gateway_backlog offset 30s)
+          unless sum(max_over_time(weft_gateway_ordinary_backlog[30s])) == 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -198,7 +203,7 @@ groups:
           summary: There is more than one void attempt for every ten transactions. Each was mispredicted, and is tried again.
 
       - alert: WeftGatewayFull
-        expr: sum by (node, limit) (rate(weft_rpc_limited_total{limit!~"rate|key|request size"}[5m])) > 1
+        expr: sum by (node, limit) (rate(weft_rpc_limited_total{limit!~"rate|key|request size|batch size|reply size"}[5m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:

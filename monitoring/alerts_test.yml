@@ -145,6 +145,35 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: '4050 transactions have waited for over a second, and their number does not fall. "weft status" says what they wait for.'}
+
+  - name: a client that makes only its own transactions slow pages nobody, until others are slow too
+    interval: 10s
+    input_series:
+      - {series: 'weft_gateway_backlog{node="gateway-0"}', values: 4000x120}
+      - {series: 'weft_gateway_ordinary_backlog{node="gateway-0"}', values: 0x60 1x59}
+      - {series: 'weft_gateway_step_seconds_bucket{step="total", le="2"}', values: 0+0x120}
+      - {series: 'weft_gateway_step_seconds_bucket{step="total", le="+Inf"}', values: 0+10x120}
+      - {series: 'weft_gateway_ordinary_seconds_bucket{le="0.064"}', values: 0x40 10+10x19 200x59}
+      - {series: 'weft_gateway_ordinary_seconds_bucket{le="2"}', values: 0x40 10+10x79}
+      - {series: 'weft_gateway_ordinary_seconds_bucket{le="+Inf"}', values: 0x40 10+10x79}
+      - {series: 'weft_gateway_ordinary_seconds_count', values: 0x40 10+10x79}
+      - {series: 'weft_rpc_limited_total{node="gateway-0", limit="batch size"}', values: 0+100x120}
+      - {series: 'weft_rpc_limited_total{node="gateway-0", limit="reply size"}', values: 0+100x120}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: WeftBacklogDoesNotShrink, exp_alerts: []}
+      - {eval_time: 10m, alertname: WeftSlowReceipts, exp_alerts: []}
+      - {eval_time: 10m, alertname: WeftGatewayFull, exp_alerts: []}
+      - eval_time: 18m
+        alertname: WeftBacklogDoesNotShrink
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: '4000 transactions have waited for over a second, and their number does not fall. "weft status" says what they wait for.'}
+      - eval_time: 18m
+        alertname: WeftSlowReceipts
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: The p99 from send to receipt is 2s.}
+
   - name: a host finds a wrong settlement, and its source is stopped
     interval: 1m
     input_series:

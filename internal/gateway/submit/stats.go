@@ -32,8 +32,9 @@ type stats struct {
 	pipeline *Pipeline
 	waits    [waitBuckets]atomic.Uint64
 
-	steps [2][len(stepNames)]prometheus.Observer // of those that it submitted itself, and of the lane's
-	total prometheus.Observer
+	steps    [2][len(stepNames)]prometheus.Observer // of those that it submitted itself, and of the lane's
+	total    prometheus.Observer
+	ordinary prometheus.Observer
 }
 
 // timelines has those of a shard's latest transactions, in a ring. They are rarely asked for.
@@ -69,11 +70,15 @@ func (all *timelines) find(hash common.Hash) (txpool.Timeline, bool) {
 }
 
 func newStats(p *Pipeline) *stats {
+	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
 	steps := p.env.Metrics.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "weft_gateway_step_seconds", Help: "Where transactions' time goes; total is from a client's arrival to its outcome.",
-		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+		Buckets: buckets,
 	}, []string{"step", "route"})
 	s := &stats{pipeline: p, total: steps.WithLabelValues("total", "any")}
+	s.ordinary = p.env.Metrics.NewHistogram(prometheus.HistogramOpts{
+		Name: "weft_gateway_ordinary_seconds", Help: "From its nonce's turn to its outcome, for a light transaction that has not waited for its quota.", Buckets: buckets,
+	})
 	for i, name := range stepNames {
 		s.steps[0][i], s.steps[1][i] = steps.WithLabelValues(name, "direct"), steps.WithLabelValues(name, "lane")
 	}
@@ -101,6 +106,9 @@ func (s *stats) ended(t *txpool.Timeline) {
 	}
 	for i, took := range stepsOf(t) {
 		observers[i].Observe(took.Seconds())
+	}
+	if t.IsOrdinary {
+		s.ordinary.Observe((t.Ended - t.InTurn).Seconds())
 	}
 }
 
@@ -211,6 +219,10 @@ func (s *stats) export(f promauto.Factory) {
 	}
 	gauge("in_progress", "Transactions that have no final outcome yet.", nil, func(s txpool.Status) int { return s.Jobs })
 	gauge("backlog", "Transactions that have waited for over a second.", nil, func(s txpool.Status) int { return s.Backlog })
+	f.NewGaugeFunc(prometheus.GaugeOpts{Name: "weft_gateway_ordinary_backlog", Help: "Light transactions that have waited for over a second, and not for an earlier nonce or their quota."}, func() (n float64) {
+		s.pipeline.askAll(func(shard *shard) { n += float64(shard.pool.OrdinaryBacklog()) })
+		return n
+	})
 	status, _ := s.pipeline.Status()
 	for state := range status.InState {
 		gauge("waiting", "Transactions in progress, by what they wait for.", prometheus.Labels{"state": state}, func(s txpool.Status) int { return s.InState[state] })

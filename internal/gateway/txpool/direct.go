@@ -180,7 +180,7 @@ func (p *Pool) tryAgain(j *job) {
 }
 
 func (p *Pool) noteEnd(j *job) {
-	j.timeline.Ended = p.age(j)
+	j.timeline.Ended, j.timeline.IsOrdinary = p.age(j), j.isOrdinary()
 	if p.config.Ended != nil {
 		p.config.Ended(j.tx.Hash, &j.timeline)
 	}

@@ -157,6 +157,7 @@ type Timeline struct {
 	// These are counted from its arrival, and are of its last attempt.
 	Prepared, Predicted, Submitted, Placed, Ended time.Duration
 	Attempts                                      int
+	IsOrdinary                                    bool // see job.isOrdinary
 	InLane                                        bool // otherwise it was Predicted when it was Prepared
 }
 
