@@ -25,30 +25,40 @@ describe('the stream', () => {
     const { contractAddress: forwarder } = await send({ data: '0x6a5f5f5f5f345f355af100005f52600b6015f3' })
     const deposit = (i, value) => send({ to: forwarder, value, data: pad(addresses[i]) })
 
-    let after
+    let cursor = {} // store it in the same database transaction as the credits
     const credited = []
-    async function follow(url) {
+    // It returns when the connection ends.
+    async function follow(url, onMessage) {
       const client = createPublicClient({ chain, transport: webSocket(url.replace('http', 'ws'), { reconnect: false }) })
-      t.after(async () => (await client.transport.getRpcClient().catch(() => null))?.close())
-      await client.transport.subscribe({
-        params: ['transactions', { after, addresses }],
-        onData({ result }) {
-          for (const { balances } of result.transactions) {
-            for (const b of balances.filter((b) => addresses.includes(b.address))) credited.push([b.address, BigInt(b.after) - BigInt(b.before)])
-          }
-          after = result.through
-        },
-        onError() {},
-      })
+      const connection = await client.transport.getRpcClient()
+      const close = () => connection.close()
+      const ended = new Promise((resolve) => connection.socket.addEventListener('close', resolve))
+      t.signal.addEventListener('abort', close)
+      await client.transport.subscribe({ params: ['transactions', { ...cursor, addresses }], onData: ({ result }) => onMessage(result) })
+      await ended
+    }
+    function credit({ transactions, through, log }) {
+      for (const { balances } of transactions) {
+        for (const b of balances.filter((b) => addresses.includes(b.address))) credited.push([b.address, BigInt(b.after) - BigInt(b.before)])
+      }
+      cursor = { after: through, log }
+    }
+    async function followForEver() {
+      for (let i = 1; !t.signal.aborted; i++) {
+        await follow(urls[i % urls.length], credit).catch((error) => {
+          if (error.code === -32602) throw error // the network has been recovered: see docs/events.md
+        })
+        await sleep(100)
+      }
     }
 
-    await follow(urls[1])
+    followForEver()
+    await until(() => cursor.after)
     await deposit(7, 100n)
     await send({ to: account.address })
     await until(() => credited.length === 1)
     await run(weft, ['dev', 'kill', 'gateway-1', '--dir', dir])
     await deposit(19_999, 200n)
-    await follow(urls[0])
     await deposit(7, 300n)
     await until(() => credited.length >= 3)
     assert.deepEqual(credited, [[addresses[7], 100n], [addresses[19_999], 200n], [addresses[7], 300n]])

@@ -58,4 +58,4 @@ Without a subscriber no goroutine runs and no message is sent, which `TestStream
 ## What it does not do
 
 - A gateway with any stream takes the whole log from a relay and a forerunner, whatever the addresses: a deposit address shows only in a topic. Streams at dozens of gateways would load the forerunners, which receipts wait for. That was not measured.
-- A position does not name its log. After a recovery that loses the log's end, a reader must check its last transaction itself.
+- A position does not name its log. So each message [now does](bug-670-a-stream-resumed-on-another-log.md).

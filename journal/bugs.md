@@ -591,6 +591,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [579](bug-579-a-folder-that-was-given-away.md) | A replaced node's folder that had been linked to another node was deleted when that node stopped | fixed |
 | [616](bug-616-a-rival-that-cannot-run.md) | A rival that was itself refused had the waiting transaction refused | fixed |
 | [639](bug-639-a-deadline-behind-a-dry-run.md) | A deadline was ignored while a dry run waited for a group | fixed |
+| [670](bug-670-a-stream-resumed-on-another-log.md) | After a recovery, a stream resumed on other transactions without a word | fixed |
 
 ## Earlier bugs
 

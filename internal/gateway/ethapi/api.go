@@ -58,6 +58,7 @@ type Backend struct {
 	filters     *filters.Registry
 	hub         *subscriptions.Hub
 	streams     *stream.Hub
+	roster      protocol.Roster // only for its Log and Past, which never change
 	large       *share.Turns
 	Work        *share.Work
 	fresh       freshReceipts

@@ -5,15 +5,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 	"github.com/tidwall/gjson"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/chain"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/jsonrpc"
 	"weft.dev/weft/internal/gateway/stream"
@@ -24,6 +27,7 @@ import (
 
 // ServeStreams adds the subscription to transactions. It must come before API.
 func (b *Backend) ServeStreams(ctx context.Context, env *node.Env) {
+	b.roster, _ = env.Roster()
 	b.streams = stream.NewHub(ctx, stream.Config{
 		Source: stream.NewLog(ctx, env, EncodeStreamed).Stretch, Gives: b.Disclosures.Note,
 		Work: b.Work, MemoryBytes: b.Limits.HeldBytes, Silence: longestSilence, Metrics: env.Metrics,
@@ -32,6 +36,7 @@ func (b *Backend) ServeStreams(ctx context.Context, env *node.Env) {
 
 type streamOptions struct {
 	After     *Position        `json:"after"`
+	Log       *hexutil.Uint64  `json:"log"` // of the message that gave After
 	Addresses []common.Address `json:"addresses"`
 }
 
@@ -40,7 +45,9 @@ func parseStreamOptions(text string) (o streamOptions, _ error) {
 	decoder.DisallowUnknownFields() // a misspelt "after" would skip transactions
 	switch err := decoder.Decode(&o); {
 	case err != nil:
-		return o, jsonrpc.Errorf(jsonrpc.InvalidParams, `invalid argument 1, which may have "after" and "addresses": %.200v`, err)
+		return o, jsonrpc.Errorf(jsonrpc.InvalidParams, `invalid argument 1, which may have "after", "log" and "addresses": %.200v`, err)
+	case o.Log != nil && o.After == nil:
+		return o, jsonrpc.Errorf(jsonrpc.InvalidParams, `"log" needs "after"`)
 	case o.Addresses != nil && len(o.Addresses) == 0:
 		return o, jsonrpc.Errorf(jsonrpc.InvalidParams, `"addresses" is empty: leave it out to get every transaction`)
 	case len(o.Addresses) > stream.MostAddresses:
@@ -60,9 +67,14 @@ func (b *Backend) subscribeToTransactions(ctx context.Context, params []gjson.Re
 	if err != nil {
 		return nil, err
 	}
-	query := stream.Query{After: head.Position, Addresses: options.Addresses, Pace: jsonrpc.BytePacer(ctx)}
+	query := stream.Query{After: head.Position, Log: b.roster.Log, Addresses: options.Addresses, Pace: jsonrpc.BytePacer(ctx)}
 	if options.After != nil {
 		query.After = entry.Position(*options.After)
+	}
+	if options.Log != nil {
+		if err := b.checkCursor(ctx, head, uint64(*options.Log), query.After); err != nil {
+			return nil, err
+		}
 	}
 	if err := head.Has(query.After); err != nil {
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "%v", err)
@@ -74,6 +86,27 @@ func (b *Backend) subscribeToTransactions(ctx context.Context, params []gjson.Re
 		return nil, err
 	}
 	return feed, nil
+}
+
+// checkCursor refuses a position of another log, unless this log is known to have the same transactions up to there.
+func (b *Backend) checkCursor(ctx context.Context, head chain.Head, log uint64, after entry.Position) error {
+	if log == b.roster.Log {
+		return nil
+	}
+	i := slices.IndexFunc(b.roster.Past, func(past protocol.PastLog) bool { return past.Log == log })
+	if i < 0 {
+		return jsonrpc.Errorf(jsonrpc.InvalidParams, "log %#x is another network's, or another recovery's: its positions mean nothing here", log)
+	}
+	unshared, err := b.SpanOf(ctx, head, max(b.roster.Past[i].LastBlock, b.Chain.GenesisBlock)+1) // without history, the block before may be gone
+	if err != nil {
+		return err
+	}
+	shared := unshared.First - 1
+	if after <= shared {
+		return nil
+	}
+	message := fmt.Sprintf("the network has been recovered, and the transactions after position %d may differ from those that you were given: undo them, and resume there", shared)
+	return &jsonrpc.Error{Code: jsonrpc.InvalidParams, Message: message, Data: hexutil.Uint64(shared).String()}
 }
 
 // A streamEncoder has the buffers of EncodeStreamed, so that what that returns takes no more memory than it needs.

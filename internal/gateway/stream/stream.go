@@ -42,6 +42,8 @@ var ErrNoRoom = errors.New("subscription limit exceeded: end one first, or name 
 // A Query selects transactions.
 type Query struct {
 	After entry.Position
+	// Log is the name that each message gives. A position means nothing without it, since a recovery gives positions again.
+	Log uint64
 	// Addresses, unless there are none, must have one of a transaction's Parties.
 	Addresses []common.Address
 	// Pace waits until the client may have a message of so many bytes.
@@ -52,6 +54,7 @@ type Query struct {
 type Stream struct {
 	hub       *Hub
 	client    string
+	log       uint64
 	addresses map[common.Address]struct{}
 	pace      func(context.Context, int)
 	stop      context.CancelFunc
@@ -85,7 +88,7 @@ func (h *Hub) Open(ctx context.Context, client string, query Query) (*Stream, er
 		leave()
 		return nil, err
 	}
-	s := &Stream{hub: h, client: client, pace: query.Pace, taken: make(chan struct{}, 1), told: query.After, scanned: query.After}
+	s := &Stream{hub: h, client: client, log: query.Log, pace: query.Pace, taken: make(chan struct{}, 1), told: query.After, scanned: query.After}
 	s.addresses = make(map[common.Address]struct{}, len(query.Addresses))
 	for _, address := range query.Addresses {
 		s.addresses[address] = struct{}{}
@@ -191,7 +194,7 @@ func (s *Stream) selects(t *Transaction) bool {
 
 // tell makes the message for the positions up to scanned, and waits until the reader has taken it.
 func (s *Stream) tell(ctx context.Context, selected []Transaction) error {
-	const frameBytes = 96
+	const frameBytes = 128
 	bytes := frameBytes
 	for _, t := range selected {
 		bytes += len(t.JSON) + 1
@@ -202,7 +205,7 @@ func (s *Stream) tell(ctx context.Context, selected []Transaction) error {
 		}
 		defer s.hub.memory.Return(s.client, excess)
 	}
-	message := fmt.Appendf(make([]byte, 0, bytes), `{"after":"%#x","through":"%#x","transactions":[`, uint64(s.told), uint64(s.scanned))
+	message := fmt.Appendf(make([]byte, 0, bytes), `{"after":"%#x","through":"%#x","log":"%#x","transactions":[`, uint64(s.told), uint64(s.scanned), s.log)
 	for i, t := range selected {
 		if s.hub.config.Gives(t.Position); i > 0 {
 			message = append(message, ',')
