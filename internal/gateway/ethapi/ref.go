@@ -125,6 +125,13 @@ func OrLatest(r *BlockRef) BlockRef {
 	return *r
 }
 
+// WholeIfLatest is OrLatest for an answer that tells of its block, which must then take no more transactions.
+func WholeIfLatest(r *BlockRef) BlockRef {
+	ref := OrLatest(r)
+	ref.WholeBlock = ref.WholeBlock || ref.Kind == Latest
+	return ref
+}
+
 // NumberOf returns the head, and the block that r names, which may lie beyond it.
 func (b *Backend) NumberOf(ctx context.Context, r BlockRef) (chain.Head, uint64, error) {
 	head, err := b.Chain.Head(ctx)

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -210,5 +211,42 @@ func TestNoLogIsFoundedOnAGenesisWithCodeAtAPrecompile(t *testing.T) {
 	})
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "precompile") {
 		t.Errorf("the sequencer ended with %v", err)
+	}
+}
+
+// Bug 550. A client that is told of a block follows events from the next.
+func TestNoCallAtLatestTellsOfABlockThatStillTakesTransactions(t *testing.T) {
+	if clocktest.Run(t, TestNoCallAtLatestTellsOfABlockThatStillTakesTransactions) {
+		return
+	}
+	r, nonce := startReader(t, cluster.Shape{Gateways: 1}), uint64(0)
+	number := func(quantity string) uint64 { return common.HexToHash(quantity).Big().Uint64() }
+	send := func() uint64 {
+		nonce++
+		return number(r.get("eth_sendRawTransactionSync", r.sign(cluster.DevKeys()[0], &types.LegacyTx{Nonce: nonce - 1, To: &common.Address{1}, Gas: 21_000})).Get("blockNumber").Str)
+	}
+	const added = 1_000_000
+	computed := func() *program.Program {
+		return program.New().Op(vm.NUMBER).Push(added).Op(vm.ADD).Push(0).Op(vm.MSTORE).Push(32).Push(0)
+	}
+	returns, reverts := object{"data": hexutil.Bytes(computed().Op(vm.RETURN).Bytes())}, object{"data": hexutil.Bytes(computed().Op(vm.REVERT).Bytes())}
+	for name, newest := range map[string]func() uint64{
+		"a computed value": func() uint64 { return number(r.get("eth_call", returns, "latest").Str) - added },
+		"a trace": func() uint64 {
+			return number(r.get("debug_traceCall", returns, "latest").Get("returnValue").Str) - added
+		},
+		"an estimate": func() uint64 {
+			return number(r.Call(nil, "eth_estimateGas", reverts).(rpc.DataError).ErrorData().(string)) - added
+		},
+		"a simulation": func() uint64 {
+			return number(r.get("eth_simulateV1", object{"blockStateCalls": []object{{}}}).Get("0.number").Str) - 1
+		},
+	} {
+		for range 3 {
+			before, named := send(), newest()
+			if after := send(); named < before || after <= named {
+				t.Errorf("%s told of block %d, between receipts in blocks %d and %d", name, named, before, after)
+			}
+		}
 	}
 }

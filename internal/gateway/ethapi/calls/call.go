@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -60,8 +59,8 @@ type Simulation struct {
 	Env       evm.Env
 	Message   evm.Message
 	Overrides StateOverrides
-	// isMidBlock means that the block of at was still open at the head.
-	isMidBlock bool
+	// isAtOpenLatest means that the caller has asked for "latest", whose block was still open at the head, and has set no other number.
+	isAtOpenLatest bool
 	// findBlock is set while env is a later block's than that of at. Only a run that has not looked at its block may then count.
 	findBlock func() (chain.Point, error)
 }
@@ -86,7 +85,11 @@ func (b Engine) simulate(ctx context.Context, args Args, r *ethapi.BlockRef, ove
 	if err != nil {
 		return nil, err
 	}
-	return b.SimulateAt(ctx, args, head, at, overrides, block)
+	s, err := b.SimulateAt(ctx, args, head, at, overrides, block)
+	if err == nil {
+		s.isAtOpenLatest = ethapi.OrLatest(r) == (ethapi.BlockRef{}) && at.Block > head.LastSealed() && ethapi.OrZero(block).Number == nil
+	}
+	return s, err
 }
 
 func (b Engine) SimulateAt(ctx context.Context, args Args, head chain.Head, at chain.Point, overrides *StateOverrides, block *BlockOverrides) (*Simulation, error) {
@@ -95,7 +98,6 @@ func (b Engine) SimulateAt(ctx context.Context, args Args, head chain.Head, at c
 		return nil, err
 	}
 	s := &Simulation{Engine: b, At: at.Position, View: b.Runner.At(at.Position), Env: evm.Env{Block: at.Block, Time: at.Time, Ancestry: at.Ancestry}, Message: message}
-	s.isMidBlock = at.Block > head.LastSealed()
 	if overrides != nil { // true nonces are added to the copy
 		if s.Overrides, err = maps.Clone(*overrides), overrides.check(); err != nil {
 			return nil, err
@@ -195,12 +197,15 @@ func (e eth) call(ctx context.Context, args Args, r *ethapi.BlockRef, overrides 
 	if err != nil {
 		return nil, err
 	}
+	if s.isAtOpenLatest {
+		s.Env.Budget = evm.NoLimit // or a slow run would not note whether it has looked at its block
+	}
 	result, err := s.Run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if isLatest := ethapi.OrLatest(r) == (ethapi.BlockRef{}); isLatest && ethapi.OrZero(block).Number == nil && s.namesOpenBlock(result) {
-		return e.call(ctx, args, &ethapi.BlockRef{WholeBlock: true}, overrides, block)
+	if s.tellsOfOpenBlock(result) {
+		return e.call(ctx, args, new(ethapi.WholeIfLatest(r)), overrides, block)
 	}
 	if result, err = keepOutput(ctx, result); err != nil {
 		return nil, err
@@ -213,14 +218,13 @@ func (e eth) call(ctx context.Context, args Args, r *ethapi.BlockRef, overrides 
 
 // keepOutput returns what a reply needs of a result, and counts that. The rest, such as megabytes of logs, must not wait with it.
 func keepOutput(ctx context.Context, result *evm.Result) (*evm.Result, error) {
-	return &evm.Result{Err: result.Err, Output: result.Output}, share.Reserve(ctx, 2*len(result.Output))
+	return &evm.Result{Err: result.Err, Output: result.Output, ReadNumber: result.ReadNumber}, share.Reserve(ctx, 2*len(result.Output))
 }
 
-// namesOpenBlock reports whether a run returns the number of a block that may take more transactions, as a multicall's does.
+// tellsOfOpenBlock reports whether a run's output may depend on the number of a block that takes more transactions, as a multicall's does.
 // A client would take the rest for the state at that block's end, and follow events from the next block.
-// The number may be packed into any width, or be in a revert's data, which is how quoters return results. A chance match costs only a wait.
-func (s *Simulation) namesOpenBlock(result *evm.Result) bool {
-	return s.isMidBlock && result.ReadNumber && bytes.Contains(result.Output, uint256.NewInt(s.Env.Block).Bytes())
+func (s *Simulation) tellsOfOpenBlock(result *evm.Result) bool {
+	return s.isAtOpenLatest && result.ReadNumber && len(result.Output) > 0
 }
 
 // EstimateGas gives enough for this second and the next. Many contracts do more
@@ -257,6 +261,9 @@ func (e eth) estimateGas(ctx context.Context, args Args, r *ethapi.BlockRef, ove
 	}
 	most := min(s.Message.Gas, evm.MaxTxGas)
 	gas, failed, err := s.leastGas(ctx, 0, most)
+	if run, ok := failed.(failedRun); ok && s.tellsOfOpenBlock(run.Result) {
+		return e.estimateGas(ctx, args, new(ethapi.WholeIfLatest(r)), overrides, block)
+	}
 	if err != nil || failed != nil {
 		return 0, cmp.Or(err, failed)
 	}

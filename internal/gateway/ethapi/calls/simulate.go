@@ -98,7 +98,7 @@ func (e eth) simulateV1(ctx context.Context, args simulateArgs, r *ethapi.BlockR
 	if len(args.BlockStateCalls) == 0 {
 		return nil, jsonrpc.Errorf(jsonrpc.InvalidParams, "empty input")
 	}
-	head, at, err := e.PointOf(ctx, ethapi.OrLatest(r))
+	head, at, err := e.PointOf(ctx, ethapi.WholeIfLatest(r))
 	if err != nil {
 		return nil, err
 	}

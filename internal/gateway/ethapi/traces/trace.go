@@ -104,7 +104,7 @@ func (d debug) traceCall(ctx context.Context, args calls.Args, at *ethapi.BlockR
 			return d.PointBefore(ctx, r, uint64(*config.TxIndex))
 		}
 	}
-	head, point, err := find(ctx, ethapi.OrLatest(at))
+	head, point, err := find(ctx, ethapi.WholeIfLatest(at))
 	if err != nil {
 		return nil, err
 	}
