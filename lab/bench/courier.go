@@ -191,7 +191,7 @@ func (c *courier) takeReceipt(f *flight, result []byte, err error) {
 }
 
 var (
-	numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|nonce:? \d+| \d{4,}`)
+	numbers = regexp.MustCompile(`0x[0-9a-fA-F]+|(nonce|tx|state):? \d+| \d{4,}`)
 	blame   = regexp.MustCompile(`group (\d+) .*try again`)
 )
 

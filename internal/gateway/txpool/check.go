@@ -78,9 +78,9 @@ func (p *Pool) problemOf(j *job, listening map[*job]bool, tickets map[uint64]boo
 
 func (p *Pool) checkTotals() error {
 	type totals struct {
-		inState                                        [ended]int
-		footprint, clientsFootprint                    admission.Footprint
-		backlog, offers, inFlight, ownWrites, ofSender int
+		inState                                                [ended]int
+		footprint, clientsFootprint                            admission.Footprint
+		backlog, behind, offers, inFlight, ownWrites, ofSender int
 	}
 	var counted totals
 	for _, j := range p.jobs {
@@ -89,6 +89,9 @@ func (p *Pool) checkTotals() error {
 		counted.clientsFootprint.Add(j.footprint)
 		if j.footprint.Staying > 0 {
 			counted.backlog++
+		}
+		if j.isBehind() {
+			counted.behind++
 		}
 		if j.offer != nil {
 			counted.offers++
@@ -105,7 +108,7 @@ func (p *Pool) checkTotals() error {
 	}
 
 	r := &p.room
-	kept := totals{inState: p.inState, backlog: r.backlog, offers: len(p.lanes.offers)}
+	kept := totals{inState: p.inState, backlog: r.backlog, behind: r.behind, offers: len(p.lanes.offers)}
 	kept.footprint = r.Used()
 	for _, c := range r.clients {
 		kept.clientsFootprint.Add(c.footprint)

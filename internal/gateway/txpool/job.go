@@ -86,33 +86,34 @@ type job struct {
 	resubmittedBytes int
 	bill
 
-	nature        nature
-	search        search
-	headStart     headStart
-	credit        *gate // whose credit it holds, or nil
-	credits       int   // how much of that
-	creditedAt    time.Duration
-	prepared      *draft.Draft      // its last run, from the end of that until it waits, is offered, or has its outcome
-	offer         *protocol.Offered // while it is atLane, so that another lane can be sent it
-	link          *laneLink         // of its last offer
-	staysHere     bool              // that offer is for the gateway's own lane. See mayStayHere
-	leftLaneAt    time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
-	lateUpTo      entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
-	footprint     admission.Footprint
-	arrival       int               // its number in room.lookedAt
-	overloadedFor time.Duration     // it has waited so long for resources that worked. See isTooOld
-	followsShed   bool              // an earlier nonce of its sender was too old
-	rescuedIn     *rescueLine       // nil unless it counts among the open rescues
-	isOverdue     bool              // it was under way at backlogAge, and has yet to be given room to stay
-	rivalUntil    time.Duration     // see awaitsRival
-	outbid        *protocol.Refusal // unless it is nil, the job gets this as soon as it is not under way. See judgeRivals
-	trial         *trial            // nil until it has a rival. See canRun
-	dryRunSince   time.Duration     // 0 unless its state is a wait for one
-	isRefusing    bool              // its state is a wait for the log's word before a refusal
-	hasBid        bool              // the other gateways have been told its price, or are about to be
-	earlierGap    recall.Gap        // see recall.Memory
-	timeline      Timeline
-	freedAt       time.Duration // when it last stopped waiting for its sender's earlier transactions
+	nature         nature
+	search         search
+	headStart      headStart
+	credit         *gate // whose credit it holds, or nil
+	credits        int   // how much of that
+	creditedAt     time.Duration
+	prepared       *draft.Draft      // its last run, from the end of that until it waits, is offered, or has its outcome
+	offer          *protocol.Offered // while it is atLane, so that another lane can be sent it
+	link           *laneLink         // of its last offer
+	staysHere      bool              // that offer is for the gateway's own lane. See mayStayHere
+	isOfferedAhead bool              // and was made before its nonce was next
+	leftLaneAt     time.Duration     // when it gave up on the lane's report of an attempt that is in the log, or 0
+	lateUpTo       entry.Position    // the lane had had reportWithin by then to finish an attempt up to here, and not a retry after it
+	footprint      admission.Footprint
+	arrival        int               // its number in room.lookedAt
+	overloadedFor  time.Duration     // it has waited so long for resources that worked. See isTooOld
+	followsShed    bool              // an earlier nonce of its sender was too old
+	rescuedIn      *rescueLine       // nil unless it counts among the open rescues
+	isOverdue      bool              // it was under way at backlogAge, and has yet to be given room to stay
+	rivalUntil     time.Duration     // see awaitsRival
+	outbid         *protocol.Refusal // unless it is nil, the job gets this as soon as it is not under way. See judgeRivals
+	trial          *trial            // nil until it has a rival. See canRun
+	dryRunSince    time.Duration     // 0 unless its state is a wait for one
+	isRefusing     bool              // its state is a wait for the log's word before a refusal
+	hasBid         bool              // the other gateways have been told its price, or are about to be
+	earlierGap     recall.Gap        // see recall.Memory
+	timeline       Timeline
+	freedAt        time.Duration // when it last stopped waiting for its sender's earlier transactions
 }
 
 // A nature is what has been learned of a transaction. It outlasts any wait.
@@ -235,6 +236,9 @@ func (p *Pool) count(j *job, n int) {
 	if j.state != ended {
 		p.inState[j.state] += n
 		j.client.inState[j.state] += n
+	}
+	if j.isBehind() {
+		p.room.behind, j.client.behind = p.room.behind+n, j.client.behind+n
 	}
 	if j.state == submitted {
 		p.resubmittedBytes += n * j.resubmittedBytes
@@ -400,7 +404,7 @@ func (p *Pool) isOrdered(hash common.Hash, tag uint64) bool {
 func (p *Pool) tryAdd(j *job, clientName string) bool {
 	c := p.room.clients[clientName]
 	if c == nil {
-		c = &client{name: clientName, id: fair.ClientID(clientName)}
+		c = &client{name: clientName, id: fair.ClientID(clientName), room: &p.room}
 	}
 	if p.jobs[j.tag] != nil || !p.room.Admits(&c.footprint) {
 		return false

@@ -121,6 +121,7 @@ func (p *Pool) offer(j *job) {
 	if o.Run.Gas != 0 && !j.staysHere { // its own lane does not see the calls whose keys it may move
 		o.Run.Shape, o.Skips = j.nature.shape, p.permits.Tell(j.nature.shape)
 	}
+	j.isOfferedAhead = !j.sender.isNext(j)
 	j.noteSent()
 	p.lanes.lastTicket = protocol.NextTicket(p.lanes.lastTicket)
 	p.lanes.addOffer(j, o, p.lanes.lastTicket)

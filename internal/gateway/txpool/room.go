@@ -44,12 +44,14 @@ var (
 type room struct {
 	admission.Room
 	clients  map[string]*client
+	shards   int // of the gateway
 	mostVoid int // this shard's part of voidBytes
 
 	lookedAt   step.FIFO[arrival] // each job, to be looked at once in each backlogAge; nil if it has left
 	looks      int                // how many have been taken out of that
 	overdue    step.FIFO[jobRef]  // those of them that are past backlogAge, and have come to wait again
 	backlog    int
+	behind     int                 // jobs. See isBehind
 	backlogs   *admission.Backlogs // of all shards
 	troubledAt time.Duration       // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
 }
@@ -63,10 +65,12 @@ type arrival struct {
 type client struct {
 	name      string
 	id        uint64
+	room      *room
 	footprint admission.Footprint
 	inState   [ended]int
 	cost      time.Duration // of its recent runs
 	backlog   int           // its jobs there
+	behind    int           // its part of room.behind
 	inbox     inbox
 	streak    streak
 	void      int // the sum of its jobs' voidBytes
@@ -83,7 +87,7 @@ type client struct {
 }
 
 func (r *room) init(waiting, shards int, all *admission.Backlogs) {
-	r.Room, r.mostVoid = admission.NewRoom(waiting, shards), voidBytes/shards
+	r.Room, r.shards, r.mostVoid = admission.NewRoom(waiting, shards), shards, voidBytes/shards
 	r.clients, r.backlogs, r.troubledAt = map[string]*client{}, all, -time.Hour
 }
 
@@ -199,7 +203,7 @@ func (p *Pool) lookAt(j *job) {
 		p.wake(j)
 	}
 	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.Stranded > 0 && p.fetcher.Suspects()
-	if j.sender != nil && !j.nature.inOutage && !j.isStranded() && !p.finisher.IsCongested() {
+	if j.sender != nil && j.waitsForCapacity() && !p.finisher.IsCongested() {
 		j.overloadedFor += backlogAge
 	}
 	switch {
@@ -209,6 +213,17 @@ func (p *Pool) lookAt(j *job) {
 		p.shedWithLaterNonces(j)
 	}
 }
+
+// waitsForCapacity reports whether a job's present wait counts as an overload.
+//
+// A cheap job's wait for an earlier nonce does not. To refuse it would free next to no work, and leave gaps all through its sender's nonces
+// at other gateways. An expensive one's does, since the nonces before it are then the overload.
+func (j *job) waitsForCapacity() bool {
+	onlyWaitsItsTurn := j.waitsForSender() && !j.isExpensive()
+	return !j.nature.inOutage && !j.isStranded() && !onlyWaitsItsTurn
+}
+
+func (j *job) isExpensive() bool { return j.isSlow() || j.nature.cost > fair.SlowRun }
 
 // mayExpireNow reports whether a job's wait can be broken off. It can't if a core, a lane or the log has the job, or its answer is being sought already.
 func (j *job) mayExpireNow() bool {
@@ -224,9 +239,8 @@ func (p *Pool) hasTooManyVoids(j *job) bool { return j.client.void >= p.room.mos
 // An unchecked job is kept: it may be next in line, with any number of later nonces behind it.
 func (p *Pool) isTooOld(j *job) bool {
 	mayRefuse := j.sender != nil && j.exposure != saved && (j.state.isWaiting() || j.state == queued) && !p.awaitsRival(j)
-	isExpensive := j.isSlow() || j.nature.cost > fair.SlowRun
 	patience, kept := longestWait, leastKept
-	if isExpensive && p.clock.Now() < j.client.floodsUntil {
+	if j.isExpensive() && p.clock.Now() < j.client.floodsUntil {
 		patience, kept = backlogAge, floodKept
 	}
 	return mayRefuse && (j.followsShed || j.overloadedFor >= patience && p.room.backlogs.Of(j.client.id) > kept)

@@ -20,6 +20,8 @@ const (
 	nonceEvery = 30 * time.Millisecond
 	// So many more than that are still no reason to use a lane that is overloaded.
 	shortChain = 8
+	// mostStragglers bounds the senders that a backlog takes to the lane. More than that, with one nonce each in a trip to the log, go about as fast as a lane.
+	mostStragglers = 256
 	// A steady call stays at its gateway behind up to steadyChain earlier nonces. See headStart.
 	steadyChain = 4
 	// A sender's reach begins at firstReach, unless its client has a backlog, and grows with each nonce that the log takes.
@@ -173,11 +175,11 @@ func (s *sender) holdsUp(j *job) bool {
 
 // isChained reports whether the job should follow its sender's earlier ones in the lane, where a link costs no round trip.
 //
-// Behind an overloaded lane nearly every sender has several jobs waiting. If all went there, the lane would carry fewer
-// of those that need it. So they then go one at a time, unless they have come faster than that could take them.
+// In a backlog nearly every sender has several jobs waiting. If all went there, the lane's ceiling would become the network's.
+// So they then go one at a time, unless they have come faster than that could take them, or would be the last to end.
 // Steady calls always do, unless they are far from their turn: the slower the network, the more of them overlap.
 func (s *sender) isChained(j *job) bool {
-	if j.client.overloadsLane() {
+	if j.client.overloadsLane() || !s.isStraggler(j.client) {
 		return s.outrunsLog()
 	} else if j.nature.isSteady {
 		return s.outrunsLog() || !s.isNext(j) && s.known && j.tx.Nonce > s.next+j.headStart.patience()
@@ -187,6 +189,21 @@ func (s *sender) isChained(j *job) bool {
 	}
 	isAtLane := func(other *job) bool { return other.state == atLane }
 	return !s.isNext(j) && (j.tx.Nonce > s.next+1 || slices.ContainsFunc(s.jobs.Last(s.next, j.tx.Nonce), isAtLane))
+}
+
+// isStraggler reports whether a sender has so large a part of the jobs that are behind that one nonce at a time would outlast the others.
+// While few are behind, every sender is one. Other clients' jobs count only if this client has a backlog too, so they delay nothing that is on time.
+func (s *sender) isStraggler(c *client) bool {
+	behind := c.behind
+	if c.backlog > 0 {
+		behind = c.room.behind
+	}
+	return s.jobs.Len()*mostStragglers >= behind*c.room.shards
+}
+
+// isBehind reports whether a job waits for an earlier nonce, here or perhaps in a lane.
+func (j *job) isBehind() bool {
+	return j.state == awaitingNonce || j.state == atLane && j.isOfferedAhead
 }
 
 func (s *sender) outrunsLog() bool {
