@@ -41,3 +41,21 @@ The tests are in `gateway/txpool/roll_call_test.go`. `TestALaterNonceOutlastsAnO
 A gateway still can't see trouble that only another has: one that is overloaded, is cut off from a group, or takes over 5 s to release its backlog. And the minute holds in a longer outage too, as S5 says.
 
 A reviewer read the roll call and found no fault: it can only put a refusal off, and not beyond the minute. Without it two of its scripted tests fail. All passed once with the race detector, and the one on real processes passed three times. No other fault was tried on real processes.
+
+## A gap's patience is its sender's
+With no group down, a gap still got its minute while anything at its gateway was over a second late. So one client's flood had everybody's gaps refused after 60 s ([bug 582](bug-582-hedged-sends-are-never-refused.md)).
+
+A gateway now asks all gateways before it refuses a gap, and again each second (`txpool/gaps.go`). It waits on only if one *may* fill it:
+- that gateway has a job with the nonce;
+- it has told a transaction of that sender to try again in the last 5 s, which is the case that the third trial above got wrong;
+- or that client has had late transactions there whose senders are not known yet.
+
+If a gateway is silent, has just woken, or is of release 4, the old rule decides. An outage still gives every gap its minute.
+So a later nonce now also waits for one that is held up only at another gateway, which this one could not see before.
+
+| Option | Why not |
+|---|---|
+| Go by the client's own backlog | A team is one client, so its flood would hold up all its senders' refusals. Trouble elsewhere would stay unseen |
+| Have each gateway announce the nonces that hold others up | That costs most in a large backlog, where such news is dropped |
+
+It costs a round trip before a gap is refused, and 5 MiB at most. The tests are in `gateway/txpool/gaps_test.go`, and `TestAGapIsWaitedForWhileAnotherGatewayMayFillIt` in `gateway/submit`. The simulation does not ask, and so runs the old rule.

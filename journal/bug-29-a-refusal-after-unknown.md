@@ -155,3 +155,18 @@ A job would hold its run and its credit with the lane while it asks, so one slow
 
 ## A way round it
 A send may now have [a deadline](deadlines-and-replacement.md), which gives a submission the time that the argument above says it lacks. Each refusal says whether it is final.
+
+## Narrowed a fourth time: every refusal asks
+A model that recorded clients' requests saw an earlier copy run six times after a refusal for a gap or a price, with no fault at all. Only "try again" asked the other gateways.
+
+Now every refusal that is not final asks, and has them [withdraw](bug-582-hedged-sends-are-never-refused.md#fix) that client's copies. If one is left, the answer is "unknown".
+- Such a copy is not refused at once, but only when it would be sent. As a rule it first gets the same refusal for itself, so a payment without funds that is sent to all gateways hears that from each.
+- A copy whose attempt once went unanswered counts only against "try again". That memory has no end, so a gap would never be refused again.
+- A silent gateway is still left out. To answer "unknown" for it would end all refusals for as long as one gateway is dead.
+
+I considered asking again a moment later, if a copy is left. But the log's word on the nonce would be old by then, and the copy may have run.
+
+Such refusals take a round trip longer. `TestNoCopyAtAnotherGatewayRunsAfterARefusalForAGap`, in `gateway/submit`, fails without it. The table of what is left stands.
+A gateway of release 4 asks only before "try again", and withdraws nothing.
+
+The field of ages needs no fallback any more, since every release that talks to this one sends it. Its test went with it.

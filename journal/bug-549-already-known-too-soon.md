@@ -1,6 +1,6 @@
 # Bug 549: "already known" for what nobody had a receipt of
 
-**Fixed while all gateways answer, and open while one does not.** It is the other side of [bug 533](bug-533-a-second-equal-payment.md)'s rule: a gateway that has no proof that a send is new must not give the hash.
+**Fixed for a first send. For a copy it is open while a gateway does not answer.** It is the other side of [bug 533](bug-533-a-second-equal-payment.md)'s rule: a gateway that has no proof that a send is new must not give the hash.
 
 ## How it showed
 With 90 senders and 12 kills of the lane, the leader or both, 3 of 37,867 first sends got error 7. Nobody else had their bytes. All three went through the lane, and one needed only the lane's death.
@@ -54,3 +54,16 @@ In `ops/roles`, `TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLost` and `T
 
 ## A proof without a new field?
 We looked for one later, by reading, and found none. An entry with the very witnesses that this gateway submitted may be an earlier send's, since gateways cache the same ones. A block that began after the request proves enough, but a first attempt nearly always lands in the open block.
+
+## A first send waits for the log's end
+The first option above is now built, inside the pool. A plain send has a *latch*, which opens when the leader has told the log's end. Its job is checked, run and given its witnesses meanwhile, and only its first attempt or offer waits (`txpool/latch.go`).
+So that end is always before the attempt's position, whatever is lost afterwards, and no other gateway need be asked.
+
+- If the leader does not answer, it is asked again until the call ends. The transaction then goes on without it.
+- A job waits once, so a stream of copies can't keep it from the log.
+- A send that would be forwarded waits for up to 0.1 s first, and stays at its gateway if its latch is still shut.
+
+It costs a plain send what is left of one confirmed read after its own preparation: at most the 4 ms of the trial above. That was not measured. `eth_sendRawTransactionSync` has no latch.
+
+`TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown` lost its mark, and `TestASendReachesTheLogOnlyOnceItsLatchIsOpen` is new.
+Only the first row of "What is left" remains. `TestACopyGetsTheHashWhileItsTransactionHasOnlyAPositionAndAGatewayIsDown` shows it, and is expected to fail.

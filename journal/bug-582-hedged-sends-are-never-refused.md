@@ -1,6 +1,6 @@
 # Bug 582: a client that hedges its sends is hardly ever refused
 
-**Open.** It breaks L5. No answer is wrong, nothing is lost, and other clients' transactions go on.
+**Fixed.** It broke L5. No answer was wrong, nothing was lost, and other clients' transactions went on. A model that ran the check of the promises found it.
 
 ## How it showed
 In [the last run of all scenarios](the-last-check.md#the-last-run), the floods of `overload` and `surge` had not drained after 45 s. Such failures had been put down to [bug 288](bug-288-a-backlog-of-dear-calls.md), or to crowded cores.
@@ -26,11 +26,35 @@ Once a transaction has copies at two gateways, their waits overlap. Each gateway
 - **S5.** While anything waits for over a second, a gateway gives a gap in the nonces its long patience. So gaps were refused after 60 s, though the flood had ended.
 - **S4.** The check gave up, and closed its connections with 1,340 sends open: 1,327 of the flooder's, and 13 of those gaps.
 
-## Not tried
-It was found too late for a change to the rule that guards P4.
+## Fix
+A gateway that would refuse sends a *withdrawal* with its question about copies (`txpool/withdraw.go`). Each other gateway marks its copy, and names only what it could not mark.
+A marked copy never goes to a lane or the log, unless its client sends it again. After a refusal for load it is refused at once, with words of its own.
 
-- **A gateway that would refuse has the others give up their copies too,** if neither a lane nor the log has one, and refuses once all have. That would mend the cause.
-- **A flooding client's resends are refused at once,** for a while. Copies would then seldom overlap, but a client that resends without a pause could still keep them so.
+| A copy is not withdrawn if | Why |
+|---|---|
+| a lane or the log may have it | Nobody can call it back |
+| another client has sent it too | Anybody could cancel a transaction by sending it on an empty quota |
+| the refusal is for load, and the copy is being prepared | It is about to run |
+| the refusal is for load, and the copy has room and waits for a group, or is cheap and waits for a nonce | A resend would turn "delayed" into "refused" (P5), or leave the gaps of [bug 641](bug-641-a-wait-for-a-nonce-is-no-overload.md) |
 
-## Test
-`TestAClientThatResendsAtTwoFullGatewaysIsRefused`, in `internal/gateway/submit`, is expected to fail. A single copy is refused, and one that is resent at both gateways gets 72 "unknown" in 45 s. It fills their room by an outage, and not by a flood.
+Then the answer is "unknown", as before. A silent gateway is left out, as before.
+
+Two things came up only while I read the design through.
+- A withdrawn copy's own refusal must withdraw nothing. Otherwise two gateways could end each other's resends in turn.
+- In an overload a resend often has no job, and only waits for its original at the very gateway that is refusing. It has to carry the mark until it gets one.
+
+The withdrawals are a new field of a map, which a gateway of release 4 skips. It names its copies as it did, so beside one the bug remains, and nothing gets worse but that a refusal for a gap or for funds can become "unknown" too.
+
+| Option | Why not |
+|---|---|
+| Refuse a flooding client's resends at once, for a while | A client that resends without a pause could still keep its copies overlapping |
+| One owner for each sender | It ends this bug, but needs leases and fencing, and nine sends in ten would pay a round trip |
+| End the copy with "unknown" | Its client would send it again at once |
+
+[Bug 150](bug-150-a-missing-nonce.md#a-gaps-patience-is-its-senders) has the gaps that waited for 60 s.
+
+## Cost
+None for a transaction that is not refused. A copy that another gateway would have run in its turn is now refused with the first.
+
+## Tests
+`TestAClientThatResendsAtTwoFullGatewaysIsRefused`, in `gateway/submit`, lost only its mark: it had got 72 "unknown" in 45 s. `withdraw_test.go`, in `gateway/txpool`, has the table's cases.

@@ -523,7 +523,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
 | [541](recovery-without-a-backup.md) | Without a backup, the loss of the sequencers' disks was final | fixed |
 | [542](bug-542-a-recovery-lost-old-state.md) | After a drop of history, a recovery lost old state that an archive host had | fixed |
-| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | fixed while all gateways answer; the rest is a [known issue](../docs/known-issues.md) |
+| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | fixed, but for a copy while a gateway is silent, which is a [known issue](../docs/known-issues.md) |
 | [550](bug-550-calls-that-named-the-open-block.md) | A call named the open block in a packed result, in a revert, or with a block override | fixed |
 | [543](bug-543-a-recovery-took-any-genesis.md) | A recovery from a store of history alone took any genesis, chain ID or number of groups | fixed |
 | [544](bug-544-a-lost-recovery-kept-the-bucket.md) | Once the folder of a recovery was lost, nothing could be recovered from its bucket | fixed |
@@ -572,7 +572,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |
-| [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | [known issue](../docs/known-issues.md) |
+| [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | fixed |
 | [583](bug-583-the-oldest-upload-was-removed.md) | A young backup removed the upload that a restore needed for old state | fixed |
 | [702](bug-702-a-hung-log-stopped-its-node.md) | A hung disk stopped a node at its next log line | fixed |
 | [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
@@ -595,6 +595,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [640](bug-640-a-backlog-takes-the-lane.md) | A backlog sent every call to the lane, and did not end | fixed |
 | [641](bug-641-a-wait-for-a-nonce-is-no-overload.md) | Gateways refused scattered nonces that only waited their turn | fixed |
 | [642](bug-642-refusals-after-a-pause.md) | A group's pause got transactions refused, far below the limits | fixed with 641 |
+| [700](bug-700-a-forwarded-resend-is-refused.md) | A gateway refused a transaction that waited in its own pool, and then ran it | fixed |
+| [701](bug-701-a-deadline-in-the-lane.md) | A deadline was ignored while the lane had the job | fixed |
 
 ## Earlier bugs
 

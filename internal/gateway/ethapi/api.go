@@ -38,6 +38,7 @@ import (
 // A Pipeline takes transactions to their outcomes, as submit.Pipeline does.
 type Pipeline interface {
 	Receive(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, done func(txpool.Result, error))
+	ReceiveLatched(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, latch *txpool.Latch, done func(txpool.Result, error))
 	Pending(common.Hash) *evm.Tx
 	Unfinished(client string) []txpool.Unfinished
 	Grown() <-chan struct{}

@@ -96,8 +96,10 @@ func (b *Backend) sendRawConditional(ctx context.Context, params []gjson.Result,
 // gateway had given the receipt when the call began. A client that has had the receipt, and signs the same bytes again from a stale nonce, means a second payment.
 // As a rule the proof is that the transaction got its position during the call. Only without that are the other gateways asked.
 func (b *Backend) sendForHash(ctx context.Context, raw []byte, runBy entry.Deadline, done func(jsonrpc.Result, error)) {
-	began, start := time.Now(), b.askForLogEnd()
-	b.pipeline.Receive(countIfMissed(ctx), raw, sendWait, runBy, func(result txpool.Result, err error) {
+	began, start := time.Now(), new(logEnd)
+	b.askForLogEnd(start)
+	b.pipeline.ReceiveLatched(countIfMissed(ctx), raw, sendWait, runBy, &start.latch, func(result txpool.Result, err error) {
+		start.latch.Open() // the transaction may go on without its call
 		switch refusal, refused := errors.AsType[*protocol.Refusal](err); {
 		case isInvalid(err):
 			done(nil, fmt.Errorf("%w"+final, err))
@@ -136,19 +138,26 @@ func (b *Backend) receiptOf(result txpool.Result) Receipt {
 	return b.NewReceipt(result.Tx, &result.Place, result.Outcome)
 }
 
-// A logEnd covers all that was saved when it was asked for. It is the proof for a send that another gateway, or an
-// earlier request, takes into the log. Nothing waits for it, and until the leader has answered it proves nothing.
-type logEnd struct{ head atomic.Pointer[protocol.Head] }
+// A logEnd covers all that was saved when a send began. It is the proof for a send that another gateway, or an earlier request,
+// takes into the log, or whose own attempt goes unanswered. So the send makes no attempt before the leader has told it, which might then cover that too.
+type logEnd struct {
+	head  atomic.Pointer[protocol.Head]
+	latch txpool.Latch
+}
 
-func (b *Backend) askForLogEnd() *logEnd {
-	end := new(logEnd)
+// askAgainAfter follows a question about the log's end that has failed.
+const askAgainAfter = 100 * time.Millisecond
+
+func (b *Backend) askForLogEnd(end *logEnd) {
 	b.pipeline.GoLatest(func(head *protocol.Head, err error) {
 		if err == nil {
 			end.head.Store(head)
 			b.Disclosures.NoteEnd(head)
+			end.latch.Open()
+		} else if end.latch.IsShut() {
+			time.AfterFunc(askAgainAfter, func() { b.askForLogEnd(end) })
 		}
 	})
-	return end
 }
 
 func (e *logEnd) precedes(p entry.Position) bool {

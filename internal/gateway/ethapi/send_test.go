@@ -30,6 +30,10 @@ func (p loudPipeline) Receive(_ context.Context, _ []byte, _ time.Duration, _ en
 	done(txpool.Result{Tx: &evm.Tx{Raw: []byte{2}}, Outcome: outcome, Saved: true, IsNew: true}, nil)
 }
 
+func (p loudPipeline) ReceiveLatched(ctx context.Context, raw []byte, wait time.Duration, runBy entry.Deadline, _ *txpool.Latch, done func(txpool.Result, error)) {
+	p.Receive(ctx, raw, wait, runBy, done)
+}
+
 func (loudPipeline) Grown() <-chan struct{}      { return nil }
 func (loudPipeline) Pending(common.Hash) *evm.Tx { return nil }
 
@@ -68,6 +72,10 @@ func TestALargeReceiptCountsAsManyCalls(t *testing.T) {
 
 // slowPipeline has the outcome only after its caller's time is up.
 type slowPipeline struct{ loudPipeline }
+
+func (p slowPipeline) ReceiveLatched(ctx context.Context, raw []byte, wait time.Duration, runBy entry.Deadline, _ *txpool.Latch, done func(txpool.Result, error)) {
+	p.Receive(ctx, raw, wait, runBy, done)
+}
 
 func (p slowPipeline) Receive(ctx context.Context, raw []byte, wait time.Duration, runBy entry.Deadline, done func(txpool.Result, error)) {
 	p.loudPipeline.Receive(ctx, raw, wait, runBy, func(result txpool.Result, _ error) {

@@ -16,6 +16,7 @@ const (
 	mostUnanswered  = 1 << 16 // about 10 MiB
 	mostSigners     = 1 << 18 // about 40 MiB
 	mostUnheardGaps = 1 << 16 // about 10 MiB
+	mostHeldUp      = 1 << 16 // about 5 MiB
 	keptBytes       = 64 << 20
 	// The sightings are of all gateways' backlogs, so there are many for each job of one backlog. Each takes 16 bytes.
 	sightingsPerJob = 16
@@ -37,6 +38,8 @@ type Memory[Result any] struct {
 	// Their clients wait for less than a gap is waited for, and are then elsewhere. If each resend began a new wait, they might never hear.
 	// So a resend goes on with the old wait, as long as the same nonce is missing. That decides only when a refusal comes, and not whether it is true.
 	UnheardGaps lru.BasicLRU[common.Hash, Gap]
+	// HeldUp says when a sender or a client last had a transaction here that other gateways may be waiting for. It too decides only when a gap is refused.
+	HeldUp lru.BasicLRU[uint64, time.Duration]
 }
 
 // New returns a shard's part of the memory of a gateway whose backlog may have so many transactions.
@@ -47,6 +50,7 @@ func New[Result any](waiting, shards int) Memory[Result] {
 		Unanswered:  lru.NewBasicLRU[common.Hash, struct{}](mostUnanswered / shards),
 		Signers:     lru.NewBasicLRU[common.Hash, common.Address](mostSigners / shards),
 		UnheardGaps: lru.NewBasicLRU[common.Hash, Gap](mostUnheardGaps / shards),
+		HeldUp:      lru.NewBasicLRU[uint64, time.Duration](mostHeldUp / shards),
 	}
 }
 

@@ -21,8 +21,9 @@ type call struct {
 	arrived time.Duration
 	done    func(txpool.Result, error)
 
-	isAnothers  bool // another gateway has forwarded it, and answers for it to its client
-	isTakenBack bool // this one had forwarded it, so another may have it too
+	isAnothers          bool // another gateway has forwarded it, and answers for it to its client
+	isAnsweredElsewhere bool // this one has forwarded it, so its own pool has had no say
+	isTakenBack         bool // this one had forwarded it, so another may have it too
 
 	caller *caller // nil if its context never ends
 	place  int     // among the caller's calls

@@ -20,11 +20,15 @@ import (
 	"weft.dev/weft/internal/platform/workers"
 )
 
-// rememberedRefusals take about 10 MiB.
-const rememberedRefusals = 1 << 16
+const (
+	// rememberedRefusals take about 10 MiB.
+	rememberedRefusals = 1 << 16
+	// A question to other gateways has a hash or an address, and a client's name.
+	mostInRound = limits.PieceBytes / 128
+)
 
 // copies keeps a client that has sent the same bytes to two gateways from seeing them refused at one, and run by the other.
-// It only ever answers "unknown" in place of something else, so it can make no answer wrong. It knows nothing of a silent gateway.
+// A gateway that would refuse has the others withdraw their copies, and answers "unknown" if one is left. So it can make no answer wrong. It knows nothing of a silent gateway.
 type copies struct {
 	rounds  canvass.Rounds[copyQuestion] // the limit on sends in flight bounds them
 	others  canvass.Others[protocol.CopiesRequest, protocol.CopiesReply]
@@ -37,7 +41,7 @@ type copies struct {
 }
 
 func (c *copies) init(env *node.Env) {
-	c.rounds.Run, c.rounds.Most = c.settle, limits.PieceBytes/common.HashLength
+	c.rounds.Run, c.rounds.Most = c.settle, mostInRound
 	c.others.Network, c.others.Method, c.others.Patience = env.Network, protocol.Copies, txpool.CopiesWait
 	c.log, c.logging.Interval = env.Log, time.Minute
 	c.refused = lru.NewCache[common.Hash, time.Time](rememberedRefusals)
@@ -67,8 +71,9 @@ func (h *hashCounts) has(hash common.Hash) bool {
 }
 
 type copyQuestion struct {
-	hash common.Hash
-	done func(elsewhere)
+	hash       common.Hash
+	withdrawal protocol.Withdrawal
+	done       func(elsewhere)
 }
 
 // elsewhere is what the other gateways know of a transaction.
@@ -77,23 +82,39 @@ type elsewhere struct {
 	refusedAt time.Time // its last refusal was no later. Zero if it had none
 }
 
-// giveAnswer tells no client to try again while another gateway may yet run its transaction.
+// giveAnswer gives no refusal that a copy of the transaction may yet belie. Those that are final need no question.
 func (p *Pipeline) giveAnswer(c *call) {
 	refusal, ok := errors.AsType[*protocol.Refusal](c.err)
-	if !ok || !refusal.Retry {
+	if !ok || refusal.Used || refusal.Expired {
 		c.done(c.result, c.err)
 		return
 	}
-	hash := c.result.Tx.Hash
-	p.copies.refusing.add(hash, 1)
-	p.copies.ask(hash, func(other elsewhere) {
+	q := copyQuestion{hash: c.result.Tx.Hash}
+	if refusal.Message != protocol.Withdrawn.Message { // or two gateways could end each other's resends in turn
+		q.withdrawal = protocol.Withdrawal{IsSet: true, Client: c.Client, Retry: refusal.Retry}
+	}
+	q.done = func(other elsewhere) {
 		if other.isHeld {
 			c.err = fmt.Errorf("another gateway has a copy of it, and here: %s", refusal.Message)
 		} else {
-			p.copies.refused.Add(hash, time.Now())
+			p.copies.refused.Add(q.hash, time.Now())
 		}
-		p.copies.refusing.add(hash, -1)
+		p.copies.refusing.add(q.hash, -1)
 		c.done(c.result, c.err)
+	}
+	p.copies.refusing.add(q.hash, 1)
+	if !c.isAnsweredElsewhere {
+		p.copies.rounds.Add(q)
+		return
+	}
+	request := &protocol.CopiesRequest{Hashes: []common.Hash{q.hash}, Withdrawals: []protocol.Withdrawal{q.withdrawal}}
+	p.describeCopies(p.stopped, request, func(here *protocol.CopiesReply, _ error) {
+		if len(here.Held) == 0 {
+			p.copies.rounds.Add(q)
+			return
+		}
+		p.copies.refusing.add(q.hash, -1)
+		c.done(c.result, fmt.Errorf("this gateway has a copy of it, and at another: %s", refusal.Message))
 	})
 }
 
@@ -139,11 +160,15 @@ func (c *copies) refusedElsewhere(w *world, hashes []common.Hash, done func([]tx
 }
 
 func (p *Pipeline) describeCopies(_ context.Context, request *protocol.CopiesRequest, reply func(*protocol.CopiesReply, error)) {
+	if len(request.Gaps) > 0 {
+		p.describeGaps(request.Gaps, reply)
+		return
+	}
 	isTaking := make([]bool, len(request.Hashes)) // before the pools are asked, since it ends once they have the transaction
 	for i, hash := range request.Hashes {
 		isTaking[i] = p.copies.taking.has(hash)
 	}
-	p.pools.MayRun(request.Hashes, func(mayRun []bool) {
+	p.pools.MayRun(request.Hashes, request.Withdrawals, func(mayRun []bool) {
 		workers.Go(func() {
 			known := new(protocol.CopiesReply)
 			for i, hash := range request.Hashes {
@@ -167,12 +192,14 @@ func (c *copies) lastRefusal(hash common.Hash) (time.Time, bool) {
 }
 
 // ask calls done, which must not block, in the order of the questions.
-func (c *copies) ask(hash common.Hash, done func(elsewhere)) { c.rounds.Add(copyQuestion{hash, done}) }
+func (c *copies) ask(hash common.Hash, done func(elsewhere)) {
+	c.rounds.Add(copyQuestion{hash: hash, done: done})
+}
 
 func (c *copies) settle(round []copyQuestion) {
 	request := new(protocol.CopiesRequest)
 	for _, q := range round {
-		request.Hashes = append(request.Hashes, q.hash)
+		request.Hashes, request.Withdrawals = append(request.Hashes, q.hash), append(request.Withdrawals, q.withdrawal)
 	}
 	replies, isAll := c.others.Ask(request)
 	if !isAll {
@@ -184,8 +211,8 @@ func (c *copies) settle(round []copyQuestion) {
 		for _, hash := range reply.Held {
 			known[hash] = elsewhere{true, known[hash].refusedAt}
 		}
-		for i, hash := range reply.Refused {
-			if at := answer.At.Add(-reply.AgeOf(i)); at.After(known[hash].refusedAt) {
+		for i, hash := range reply.Refused[:min(len(reply.Refused), len(reply.Ages))] {
+			if at := answer.At.Add(-reply.Ages[i]); at.After(known[hash].refusedAt) {
 				known[hash] = elsewhere{known[hash].isHeld, at}
 			}
 		}

@@ -23,7 +23,7 @@ import (
 // One that has lain unread stays, since only the pool knows what that calls for.
 func (p *Pipeline) forwards(ctx context.Context, c *call) bool {
 	hash := c.Tx.Hash
-	if c.Unread > 0 || c.Checked || !p.forwarder.Wants(hash) {
+	if c.Unread > 0 || c.Checked || c.Latch.IsShut() || !p.forwarder.Wants(hash) {
 		return false
 	}
 	var isOver atomic.Bool
@@ -47,6 +47,7 @@ func (p *Pipeline) forwards(ctx context.Context, c *call) bool {
 			p.begin(ctx, c)
 		default:
 			p.copies.taking.add(hash, -1)
+			c.isAnsweredElsewhere = true
 			p.giveOne(c)
 		}
 	}
@@ -57,6 +58,27 @@ func (p *Pipeline) forwards(ctx context.Context, c *call) bool {
 	stop()
 	p.copies.taking.add(hash, -1)
 	return isOver.Swap(true)
+}
+
+// A call that would be forwarded waits for its latch for up to longestLatched. Then it stays, since only the pool bounds what waits.
+const longestLatched = 100 * time.Millisecond
+
+// routeOnceOpen is for a call with a latch, which another gateway would not heed.
+func (p *Pipeline) routeOnceOpen(ctx context.Context, c *call) {
+	hash := c.Tx.Hash
+	p.copies.taking.add(hash, 1)
+	var isRouted atomic.Bool
+	route := func() {
+		if !isRouted.Swap(true) {
+			p.route(ctx, c)
+			p.copies.taking.add(hash, -1)
+		}
+	}
+	timer := time.AfterFunc(longestLatched, route)
+	c.Latch.Await(func() {
+		timer.Stop()
+		route()
+	})
 }
 
 // take gives a call another gateway's answer, or reports false if that makes no sense.

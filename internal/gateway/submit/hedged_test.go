@@ -16,12 +16,10 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/sequencer"
-	"weft.dev/weft/lab/known"
 )
 
 // Neither gateway has room for the transaction, and each always has a copy when the other would refuse its own.
 func TestAClientThatResendsAtTwoFullGatewaysIsRefused(t *testing.T) {
-	known.Bug(t, 582).FailsWith("was never refused.*another gateway has a copy")
 	if clocktest.Run(t, TestAClientThatResendsAtTwoFullGatewaysIsRefused) {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"weft.dev/weft/internal/gateway/share"
 	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -59,6 +60,7 @@ func (p *Pipeline) makeShards(ctx context.Context, count int, config txpool.Conf
 		config.RefusedElsewhere = func(hashes []common.Hash, done func([]txpool.RefusedCopy)) {
 			p.copies.refusedElsewhere(s.world, hashes, done)
 		}
+		config.FindMissing = func(gap protocol.Gap, done func(txpool.Whereabouts)) { p.gaps.findMissing(s.world, gap, done) }
 		config.Ended = func(hash common.Hash, t *txpool.Timeline) {
 			s.timelines.add(hash, t)
 			p.stats.ended(t)

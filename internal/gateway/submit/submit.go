@@ -45,6 +45,7 @@ type Pipeline struct {
 	stats   *stats
 	callers callers
 	copies  copies
+	gaps    gaps
 	answers answers
 	grown   chan struct{}
 
@@ -62,6 +63,7 @@ func newPipeline(ctx context.Context, env *node.Env, runner *dryrun.Runner, mete
 	p := &Pipeline{env: env, stopped: ctx, cache: c, callers: callers{byLeft: map[<-chan struct{}]*caller{}}, grown: make(chan struct{}, 1)}
 	p.stats, p.forwarder = newStats(p), forward.New(env.Network)
 	p.copies.init(env)
+	p.gaps.init(p)
 	config := txpool.Config{
 		Name: env.Self.Name, ChainID: env.Cluster.ChainID, Cache: c, Checked: p.forwarder.Checked,
 		Waiting: env.Cluster.Limits.WithDefaults().Waiting, NeedsChainID: !env.Cluster.Limits.AllowUnprotectedTxs,
@@ -151,12 +153,25 @@ func (g guide) Load(client string, address common.Address) {
 // Receive takes a client's bytes to the transaction's final place and outcome. It calls done once,
 // as txpool.Request describes, and done must not block. Unless the error is a txpool.Invalid, the result has the transaction's hash.
 func (p *Pipeline) Receive(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, done func(txpool.Result, error)) {
+	p.ReceiveLatched(ctx, raw, patience, runBy, nil, done)
+}
+
+// ReceiveLatched is Receive with a txpool.Request's Latch.
+func (p *Pipeline) ReceiveLatched(ctx context.Context, raw []byte, patience time.Duration, runBy entry.Deadline, latch *txpool.Latch, done func(txpool.Result, error)) {
 	c, err := p.newCall(raw, done)
 	if err != nil {
 		done(txpool.Result{}, txpool.Invalid{Err: err})
 		return
 	}
 	c.Client, c.Key, c.Patience, c.RunBy, c.Unread, c.Missed = identity.Of(ctx), identity.KeyOf(ctx), patience, runBy, share.Unread(ctx), share.Missed(ctx)
+	if c.Latch = latch; latch.IsShut() && p.forwarder.Wants(c.Tx.Hash) {
+		p.routeOnceOpen(ctx, c)
+	} else {
+		p.route(ctx, c)
+	}
+}
+
+func (p *Pipeline) route(ctx context.Context, c *call) {
 	if !p.forwards(ctx, c) {
 		p.unlessRefusedElsewhere(ctx, c)
 	}

@@ -133,3 +133,38 @@ func TestAResendCannotMakeASavedTransactionExpire(t *testing.T) {
 	n.leaveVoids(tx)
 	n.gateways[0].takeBy(entry.Deadline{Block: 1}, tx).runs(time.Second)
 }
+
+// Each of the search's reservations lasts twice as long as the one before, and stops the tally's writers.
+func TestADeadlineEndsAWaitBehindAReservation(t *testing.T) {
+	n, _, _ := deep.farAway().start(t)
+	var all []*submission
+	for range 120 {
+		all = append(all, n.gateways[0].takeBy(n.inBlocks(5), n.newAccount().call(0, addressIn(0, "tally"), []byte{1})))
+		n.pass(500 * ms)
+	}
+	refused := 0
+	for _, s := range all {
+		if s.await(time.Minute); s.took > 1600*ms {
+			t.Fatalf("with a deadline of half a second, an answer took %v", s.took)
+		} else if s.err != nil {
+			s.isRefused(0, "deadline passed")
+			refused++
+		}
+	}
+	if refused == 0 {
+		t.Error("none had to wait")
+	}
+}
+
+func TestASavedSearchExpiresThoughItHasOrAwaitsAReservation(t *testing.T) {
+	n, _, _ := deep.farAway().start(t)
+	for _, blocks := range []uint64{150, 330} {
+		tx := n.newAccount().call(0, addressIn(1, "walker"), nil)
+		deadline := n.inBlocks(blocks)
+		n.leaveVoidBy(deadline, tx)
+		s := n.gateways[0].takeBy(deadline, tx)
+		if s.await(time.Duration(blocks)*entry.BlockInterval + 1500*ms); !s.result.Place.Expired {
+			t.Errorf("it has not expired: %+v, %v", s.result.Place, s.err)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (p *Pool) unpark(id entry.Group) {
 		g := p.parked.groups[i]
 		p.parked.released = append(p.parked.released, g)
 		p.parked.groups = slices.Delete(p.parked.groups, i, i+1)
-		p.room.troubledAt = p.clock.Now()
+		p.room.outageAt = p.clock.Now()
 	}
 }
 

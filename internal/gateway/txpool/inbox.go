@@ -83,6 +83,14 @@ func (p *Pool) store(r *Request, c *client, tag uint64, rank time.Duration) bool
 	return true
 }
 
+// findStored returns a transaction that is in an inbox, or nil.
+func (p *Pool) findStored(hash common.Hash) *stored {
+	if s := p.inboxes.byTag[p.tagOf(hash)]; s != nil && s.hash == hash {
+		return s
+	}
+	return nil
+}
+
 func (p *Pool) awaitStored(r *Request, s *stored) {
 	if len(s.requests) == 0 {
 		p.room.AddStored(&s.client.footprint, requestBytes)

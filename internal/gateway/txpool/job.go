@@ -142,6 +142,7 @@ type nature struct {
 	insists     bool          // see protocol.Offered
 	isCopy      bool          // the updates had named it before its signature was checked
 	hasAsked    bool          // the log, about its authorities' nonces
+	wasLatched  bool          // see awaitLatch
 	wasStale    bool          // a witness expired on the way to the log. See staleBytes
 	funded      bool          // its sender was seen to have the value
 	dryRuns     int           // that did not confirm a refusal
@@ -313,6 +314,7 @@ const (
 	lacksChainID
 	isPastDeadline
 	isOutbid
+	isShedElsewhere
 )
 
 func (p *Pool) barOf(j *job) bar {
@@ -326,6 +328,8 @@ func (p *Pool) barOf(j *job) bar {
 		return isPastDeadline
 	case j.outbid != nil && j.exposure != saved:
 		return isOutbid
+	case j.wish.withdrawal.isForLoad && j.isWithdrawn():
+		return isShedElsewhere
 	}
 	return unbarred
 }
@@ -351,6 +355,8 @@ func (p *Pool) advance(j *job) {
 		p.expire(j)
 	case bar == isOutbid:
 		p.refuse(j, j.outbid)
+	case bar == isShedElsewhere:
+		p.refuse(j, protocol.Withdrawn)
 	case s.holdsUp(j), j.prepared == nil && p.isTooEarly(j):
 		j.noteFlow()
 		p.awaitNonce(j)

@@ -358,7 +358,7 @@ func (d *node) startGateway(waiting int) {
 	g.worker.Interprets = true
 	g.Pool = txpool.New(txpool.Config{
 		Name: d.name, ChainID: cluster.DevChainID, Seed: d.cache.Seed, Cache: d.cache, Cores: cores, Waiting: waiting, NeedsChainID: true,
-		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
+		Admit: g.admit, Extend: g.extend, RefusedElsewhere: g.refusedElsewhere, FindMissing: g.findMissing, Post: func(event func()) { d.n.send(0, g.isBusy, event) },
 		MayLead: func(client string, tx *evm.Tx, nonces uint64) bool {
 			return g.meter == nil || g.meter.MayLead(client, tx, nonces)
 		},
@@ -413,10 +413,36 @@ func (g *gateway) refusedElsewhere(hashes []common.Hash, done func([]txpool.Refu
 	})
 }
 
+// findMissing hears nothing of a gateway that is stopped.
+func (g *gateway) findMissing(gap protocol.Gap, done func(txpool.Whereabouts)) {
+	answer := txpool.Nowhere
+	for _, other := range g.n.gateways {
+		if other.isStopped() {
+			answer = txpool.Unsaid
+		}
+	}
+	for _, other := range g.n.gateways {
+		other.Shards().MayFill([]protocol.Gap{gap}, func(mayFill []bool) {
+			if mayFill[0] {
+				answer = txpool.Somewhere
+			}
+		})
+	}
+	g.n.send(4*hop, g.isBusy, func() { done(answer) })
+}
+
+// withdraws is what another gateway would be told that is about to refuse the client.
+func (g *gateway) withdraws(tx *evm.Tx, client string, isForLoad bool) bool {
+	var answer []bool
+	g.Shards().MayRun([]common.Hash{tx.Hash}, []protocol.Withdrawal{{IsSet: true, Client: client, Retry: isForLoad}}, func(mayRun []bool) { answer = mayRun })
+	g.n.until("the shards have answered", promptly, func() bool { return answer != nil })
+	return !answer[0]
+}
+
 // mayRun is what another gateway would be told.
 func (g *gateway) mayRun(hash common.Hash) bool {
 	var answer []bool
-	g.Shards().MayRun([]common.Hash{hash}, func(mayRun []bool) { answer = mayRun })
+	g.Shards().MayRun([]common.Hash{hash}, nil, func(mayRun []bool) { answer = mayRun })
 	g.n.until("the shards have answered", promptly, func() bool { return answer != nil })
 	return answer[0]
 }

@@ -22,6 +22,9 @@ const requestBytes = 640
 // A transaction that has mostAskers requests takes no more from other gateways. No client's room counts those, and they outlast a client that hangs up.
 const mostAskers = 4
 
+// mostResends bounds the requests for one transaction that wait for its original. Further ones share a job.
+const mostResends = 256
+
 var errNotHeld = errors.New("this gateway does not have the transaction")
 
 // originals keeps an overload from multiplying its own work.
@@ -33,8 +36,8 @@ var errNotHeld = errors.New("this gateway does not have the transaction")
 // It waits only while the original's gateway is working off its backlog, and while its client has a backlog here too. Otherwise
 // it is likely to be served sooner here. No refusal is passed on, and any news may be lost.
 type originals struct {
-	peers   []*peer             // a sighting's holder counts from 1
-	waiting map[common.Hash]int // counts the resends that wait for any of them. Never 0
+	peers   []*peer                    // a sighting's holder counts from 1
+	waiting map[common.Hash][]*Request // the resends that wait for any of them. Never empty
 
 	// For the next news to all gateways:
 	sightings []protocol.LateArrival
@@ -111,7 +114,7 @@ func (p *Pool) recallSigner(r *Request) {
 
 // awaitOriginal has a request wait for another gateway, and reports whether it has dealt with the request.
 func (p *Pool) awaitOriginal(r *Request, seen recall.Sighting) bool {
-	if seen.Holder == 0 || r.Tx.Bytes() > mostRecalledBytes {
+	if seen.Holder == 0 || r.Tx.Bytes() > mostRecalledBytes || len(p.originals.waiting[r.Tx.Hash]) >= mostResends {
 		return false
 	}
 	g, c, now := p.originals.peers[seen.Holder-1], p.room.clients[r.Client], p.clock.Now()
@@ -125,7 +128,7 @@ func (p *Pool) awaitOriginal(r *Request, seen recall.Sighting) bool {
 	p.room.AddStored(&c.footprint, requestBytes+r.Tx.Bytes())
 	r.holder, r.ticket = g, g.firstTicket+uint64(g.resends.Len())
 	g.resends.Push(resend{r, c, now})
-	p.originals.waiting[r.Tx.Hash]++
+	p.originals.waiting[r.Tx.Hash] = append(p.originals.waiting[r.Tx.Hash], r)
 	patience := recall.KeptFor
 	if r.deadline > 0 {
 		patience = min(patience, max(r.deadline-now, tickEvery))
@@ -142,7 +145,8 @@ func (p *Pool) leaveOriginal(r *Request) {
 	c := waiting.client
 	p.room.AddStored(&c.footprint, -requestBytes-r.Tx.Bytes())
 	*waiting, r.holder = resend{}, nil
-	if p.originals.waiting[r.Tx.Hash]--; p.originals.waiting[r.Tx.Hash] == 0 {
+	others := slices.DeleteFunc(p.originals.waiting[r.Tx.Hash], func(other *Request) bool { return other == r })
+	if p.originals.waiting[r.Tx.Hash] = others; len(others) == 0 {
 		delete(p.originals.waiting, r.Tx.Hash)
 	}
 	p.deadlines.remove(r)

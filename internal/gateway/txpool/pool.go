@@ -103,6 +103,8 @@ type Config struct {
 	Charged func(client string, tx *evm.Tx) protocol.Payer
 	// RefusedElsewhere, if set, finds out which of some transactions other gateways have lately refused. It is like a method of World.
 	RefusedElsewhere func(hashes []common.Hash, done func([]RefusedCopy))
+	// FindMissing, if set, asks all gateways about a nonce. It is like a method of World too.
+	FindMissing func(gap protocol.Gap, done func(Whereabouts))
 	// Checked, if set, is told how long each new transaction has waited for its first core. Clients with slow runs are left out: they wait for their own.
 	Checked func(waited time.Duration)
 	// Ended, if set, is told of each transaction that this gateway took to its outcome.
@@ -170,7 +172,7 @@ func New(config Config, clock *step.Clock, world World) *Pool {
 	p.fetcher = fetch.New(clock, p.log, p.cache, world)
 	p.signers = signers.New(clock, world, p.log, config.Seed)
 	p.fetcher.OnReturn, p.fetcher.WaitsForSlow = p.unpark, true
-	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash]int{}
+	p.orphans, p.waking.asking, p.originals.waiting = map[entry.Position]common.Hash{}, map[common.Hash]bool{}, map[common.Hash][]*Request{}
 	p.deadlines.due = map[time.Duration]*tick{}
 	Join(p)
 	p.senders.byTag = map[uint64]*sender{}
@@ -240,9 +242,4 @@ func (p *Pool) Pending(hash common.Hash) *evm.Tx {
 		return j.tx
 	}
 	return nil
-}
-
-// mayRun is Shards.MayRun for what this shard has now.
-func (p *Pool) mayRun(hash common.Hash) bool {
-	return p.waitersOf(hash) != nil || p.originals.waiting[hash] > 0 || p.memory.Unanswered.Contains(hash) || p.memory.Results.Find(hash, p.clock.Now()) != nil
 }

@@ -476,11 +476,15 @@ func (p *Pool) admit(j *job, send func(*job)) {
 	case errors.Is(result.Err, evm.ErrTooMuchCode), errors.Is(result.Err, evm.ErrInsufficientFunds) && !j.nature.funded:
 		p.confirmRefusal(j)
 		return
+	case p.awaitLatch(j):
+		return
 	}
 	if p.awaitHosts(j) {
 		return
 	}
 	switch refusal := p.askQuota(j); {
+	case refusal == nil && j.isWithdrawn():
+		p.refuse(j, protocol.Withdrawn)
 	case refusal == nil:
 		p.judgeRivals(j)
 		p.counts.RoundTrips++

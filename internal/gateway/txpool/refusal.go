@@ -30,6 +30,9 @@ func (p *Pool) refuse(j *job, refusal *protocol.Refusal) {
 		p.keepPlace(j.tx.Hash, j.rank)
 		p.rememberSigner(j)
 	}
+	if refusal.Retry {
+		p.noteTurnedAway(j.tx.From)
+	}
 	p.beginCheck(j)
 	p.refuseAsked(j, refusal, func(j *job) { p.refuse(j, refusal) })
 }

@@ -26,6 +26,8 @@ type Request struct {
 	Patience time.Duration
 	// RunBy is the transaction's deadline, if it has one.
 	RunBy entry.Deadline
+	// Latch, if set, must be opened no later than Done is called.
+	Latch *Latch
 	// Unread is how long it may have lain in its socket while the gateway was paused.
 	Unread time.Duration
 	// Queued is how long it then waited for the pool to take it. The gateway may have been paused during that too.
@@ -52,9 +54,10 @@ type Request struct {
 	index int
 
 	// A request without a job may wait for the holder of its original. There, a request of the asker stands for it, without a Done.
-	holder *peer
-	asker  string
-	ticket uint64 // between those two
+	holder     *peer
+	asker      string
+	ticket     uint64     // between those two
+	withdrawal withdrawal // that came during that wait
 }
 
 // A Result is what is known of a transaction.
@@ -85,6 +88,9 @@ func (i Invalid) Unwrap() error { return i.Err }
 // Of several Shards, the pool must be the transaction's home.
 func (p *Pool) Receive(r *Request) {
 	p.catchUps.NoteDelay(r.Client, r.Unread, p.clock.Now())
+	if r.Unread+r.Queued >= backlogAge {
+		p.noteUnchecked(r.Client)
+	}
 	if r.arrived = p.clock.Now(); r.Patience > 0 {
 		r.deadline = r.arrived + r.Patience
 	}
@@ -182,7 +188,7 @@ func (p *Pool) waitersOf(hash common.Hash) *waiters {
 	if j := p.find(hash); j != nil {
 		return &j.waiters
 	}
-	if s := p.inboxes.byTag[p.tagOf(hash)]; s != nil && s.hash == hash {
+	if s := p.findStored(hash); s != nil {
 		return &s.waiters
 	}
 	return nil
@@ -319,7 +325,9 @@ func (p *Pool) answer(r *Request, result Result, err error) {
 		p.counts.Refused++
 		p.memory.UnheardGaps.Remove(result.Tx.Hash)
 	case err != nil:
-		p.counts.Unknown++
+		if p.counts.Unknown++; err == ErrFull {
+			p.noteUnchecked(r.Client)
+		}
 	case result.Outcome.Verdict == entry.Committed:
 		p.counts.Committed++
 	default:

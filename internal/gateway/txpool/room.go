@@ -53,7 +53,8 @@ type room struct {
 	backlog    int
 	behind     int                 // jobs. See isBehind
 	backlogs   *admission.Backlogs // of all shards
-	troubledAt time.Duration       // when a job last reached backlogAge, unless that may have been for a gap in its nonces; or when a group was last seen to be down
+	troubledAt time.Duration       // when a job last reached backlogAge, unless that may have been for a gap in its nonces
+	outageAt   time.Duration       // when a group was last seen to be down
 }
 
 type arrival struct {
@@ -88,7 +89,7 @@ type client struct {
 
 func (r *room) init(waiting, shards int, all *admission.Backlogs) {
 	r.Room, r.shards, r.mostVoid = admission.NewRoom(waiting, shards), shards, voidBytes/shards
-	r.clients, r.backlogs, r.troubledAt = map[string]*client{}, all, -time.Hour
+	r.clients, r.backlogs, r.troubledAt, r.outageAt = map[string]*client{}, all, -time.Hour, -time.Hour
 }
 
 func (r *room) change(j *job, by admission.Footprint) {
@@ -201,6 +202,9 @@ func (p *Pool) shedExcess() {
 func (p *Pool) lookAt(j *job) {
 	if p.isLate(j) && j.mayExpireNow() {
 		p.wake(j)
+	}
+	if j.sender == nil {
+		p.noteUnchecked(j.client.name)
 	}
 	j.nature.inOutage = j.nature.inOutage || j.hasWaitedForGroup() || j.client.footprint.Stranded > 0 && p.fetcher.Suspects()
 	if j.sender != nil && j.waitsForCapacity() && !p.finisher.IsCongested() {

@@ -32,9 +32,6 @@ const (
 	// maxRivals bounds a sender's jobs with one nonce, since each step of one looks at them all.
 	maxRivals = 16
 
-	// A missing nonce is waited for this long, and much longer while it may be held up by trouble in the network.
-	gapPatience     = 5 * time.Second
-	longGapPatience = time.Minute
 	// Updates can be lost, so the log is also asked about the senders that wait: about so many at each tick.
 	probesPerTick = 64
 )
@@ -67,6 +64,7 @@ type sender struct {
 
 	movedAt    time.Duration // when its first job came, or next last grew once it was known
 	earlierGap recall.Gap    // that of the last of its jobs to have one. See recall.Memory
+	inquiry    inquiry       // about its missing nonce
 	isWaiting  bool          // it is in senders.waiting
 	isProbed   bool          // a question about it is open
 	probers    []jobRef      // wait for the answer
@@ -377,42 +375,6 @@ func (p *Pool) probe(s *sender) {
 func (p *Pool) awaitProbe(j *job) {
 	p.setState(j, fetching)
 	j.sender.probers = append(j.sender.probers, j.ref())
-}
-
-// recallGap has a job that has just joined its sender go on with an earlier copy's wait.
-func (p *Pool) recallGap(j *job) {
-	if g, ok := p.memory.UnheardGaps.Peek(j.tx.Hash); ok {
-		j.earlierGap, j.sender.earlierGap = g, g
-	}
-}
-
-// refuseAfterGap refuses the jobs that have waited for too long for a nonce that is not here.
-func (p *Pool) refuseAfterGap(s *sender) {
-	patience, now := gapPatience, p.clock.Now()
-	if s.jobs.Len() == 0 || len(s.jobs.At(s.next)) > 0 || s.free > s.next { // or it is saved, and has yet to be tried again
-		return
-	}
-	stalledFor := max(now-s.movedAt, s.earlierGap.Waited(s.next, now))
-	if stalledFor < backlogAge || !p.isAddressSure(s) { // most gaps close by then, and cost no roll call
-		return
-	}
-	if p.fetcher.Suspects() { // when the group returns, other gateways need time to release what has waited for it
-		p.room.troubledAt = now
-	}
-	if !p.allGroupsAnswer() || now-p.room.troubledAt < gapPatience || now < s.first().client.lateUntil {
-		patience = longGapPatience
-	}
-	if stalledFor < patience {
-		return
-	}
-	for _, j := range s.jobs.From(s.next) {
-		waited := max(min(p.age(j), now-s.movedAt), j.earlierGap.Waited(s.next, now))
-		if j.state == awaitingNonce && j.exposure != saved && waited >= patience {
-			p.memory.UnheardGaps.Add(j.tx.Hash, recall.Gap{IsSet: true, Nonce: s.next, Since: now - waited})
-			message := fmt.Sprintf("nonce too high: address %s, tx: %d state: %d", j.tx.From, j.tx.Nonce, s.next)
-			p.refuse(j, &protocol.Refusal{Message: message, Gap: true, Next: s.next})
-		}
-	}
 }
 
 // ErrMisread ends a job, and promises nothing.

@@ -10,6 +10,7 @@ import (
 	"weft.dev/weft/internal/gateway/admission"
 	"weft.dev/weft/internal/gateway/draft"
 	"weft.dev/weft/internal/gateway/recall"
+	"weft.dev/weft/internal/model/protocol"
 )
 
 // Shards are the pools of one gateway, each on its own loop. They share a cache, and divide the senders and the gateway's room.
@@ -40,17 +41,24 @@ func (s Shards) owner(sender common.Address) *Pool {
 }
 
 // MayRun finds out which transactions may yet reach the log through this gateway, or have just done so without their clients.
+// It first acts on the withdrawals, of which there is one for each hash, or none.
 // Any goroutine may call it, and a shard's loop calls done.
 //
 // A transaction may be on its way from its home to its owner, and then neither has it. So each shard is asked
 // twice: whatever had left one shard when that was first asked reaches the other before the second question does.
-func (s Shards) MayRun(hashes []common.Hash, done func(mayRun []bool)) {
+func (s Shards) MayRun(hashes []common.Hash, withdrawals []protocol.Withdrawal, done func(mayRun []bool)) {
 	var mu sync.Mutex
 	mayRun := make([]bool, len(hashes))
+	if len(withdrawals) != len(hashes) {
+		withdrawals = make([]protocol.Withdrawal, len(hashes))
+	}
 	ask := func(p *Pool) {
 		p.flushHandOvers()
 		for i, hash := range hashes {
-			if p.mayRun(hash) {
+			if withdrawals[i].IsSet {
+				p.withdraw(hash, &withdrawals[i])
+			}
+			if p.mayRun(hash, &withdrawals[i]) {
 				mu.Lock()
 				mayRun[i] = true
 				mu.Unlock()

@@ -26,6 +26,7 @@ type wish struct {
 	// refusedAt is when another gateway last refused a copy, if wasRefused.
 	refusedAt  time.Duration
 	wasRefused bool
+	withdrawal withdrawal // the last
 }
 
 // renew takes a request. One that stands for a resend at another gateway does not count: that gateway may have refused the resend since.
@@ -33,6 +34,9 @@ func (w *wish) renew(r *Request) {
 	if r.asker == "" {
 		readAt := r.arrived - r.Queued
 		w.madeAt, w.checkedAt = max(w.madeAt, readAt-r.Unread), max(w.checkedAt, readAt)
+	}
+	if r.withdrawal.at > w.withdrawal.at {
+		w.withdrawal = r.withdrawal
 	}
 }
 

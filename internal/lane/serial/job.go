@@ -102,6 +102,9 @@ type job struct {
 	backlog *fair.Queue[*job] // that it has been in since it last left the queue, or nil
 	attempt *attempt          // if it is chained
 
+	awaitsReservation bool // its place is among those
+	isForgotten       bool
+
 	credited  bool          // it holds some of its gateway's credit
 	ambiguous bool          // a submission of it went unanswered
 	arrival   time.Duration // at its gateway
@@ -161,7 +164,9 @@ func (l *Lane) Take(gatewayName string, offers []*Offer) {
 			j.holds, _ = l.holdsHad.Peek(offer.Hash)
 			l.holdsHad.Remove(offer.Hash)
 		}
-		l.jobs++
+		if l.jobs++; j.Deadline.IsSet() {
+			l.timed = append(l.timed, j)
+		}
 		s.add(j, now)
 		l.advanceSender(s, offer.Next)
 		l.admit(j)
@@ -290,7 +295,7 @@ func (l *Lane) forget(j *job) {
 	l.endHold(j)
 	l.endReservation(j)
 	j.client.leave(l.clock.Now())
-	j.stage, j.attempt = atHand, nil
+	j.stage, j.attempt, j.isForgotten = atHand, nil, true
 	l.leaveSender(j)
 }
 

@@ -129,6 +129,7 @@ type Lane struct {
 	senders  senders
 	clients  clients
 	jobs     int
+	timed    []*job // those with deadlines, and until the next sweep some that have left
 	hold     hold
 	heavy    heavyHold
 	reserved reservations
@@ -184,6 +185,7 @@ func (l *Lane) Flush() time.Duration {
 		l.sweepCells()
 		l.chain.sweep()
 		l.checkOnParticipants()
+		l.sweepDeadlines()
 		l.sweepReservation()
 	}
 	l.world.Lap(0)

@@ -66,6 +66,7 @@ func (l *Lane) beginReservation() {
 	r, now := &l.reserved, l.clock.Now()
 	for r.waiting.Ready() {
 		j := r.waiting.Pop()
+		j.awaitsReservation = false
 		length := l.shortestReservation(j) << j.Outlasted
 		isLong := j.Outlasted > 0 && length > longReservation
 		if wait := j.client.reservesAt - now; isLong && wait > 0 {
@@ -85,7 +86,7 @@ func (l *Lane) closesAt(j *job) time.Duration { return j.aim - l.shortestReserva
 
 func (l *Lane) awaitReservation(j *job) {
 	l.returnCredit(j)
-	j.stage, j.kept = deferred, nil
+	j.stage, j.kept, j.awaitsReservation = deferred, nil, true
 	l.reserved.waiting.Push(&j.place, j.client.id, 0, int64(j.arrival), 0)
 }
 
@@ -241,7 +242,7 @@ func (l *Lane) reservedElsewhere(p *prediction) *entry.Key {
 // awaitOtherLane has a job that has made way queue again once that key is free.
 func (l *Lane) awaitOtherLane(j *job, k *entry.Key) {
 	l.clock.After(entry.BlockInterval, func() {
-		if l.config.Cache.WasReserved(k, heededFor) {
+		if l.config.Cache.WasReserved(k, heededFor) && !l.isPastDeadline(j) {
 			l.awaitOtherLane(j, k)
 		} else {
 			l.admit(j)

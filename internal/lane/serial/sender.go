@@ -119,6 +119,9 @@ func (l *Lane) takeTurn(j *job) bool {
 	case j.Term < l.log.Lane.Term, l.hasMoved(j): // in a later term another lane probably has it, and a second attempt would spoil this chain
 		l.giveBack(j, protocol.TryAgain, nil)
 		return false
+	case l.isPastDeadline(j):
+		l.giveBack(j, protocol.TryAgain, nil)
+		return false
 	case l.isOutOfPlace(j):
 		l.giveBack(j, protocol.Contended, nil)
 		return false

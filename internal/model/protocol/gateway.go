@@ -34,6 +34,9 @@ func (r *Refusal) Error() string { return r.Message }
 // Postponed is what a quota answers in place of a refusal, if it may admit the transaction once others of the same client have ended.
 var Postponed = &Refusal{Message: "too many of this client's transactions are unfinished: try again later", Retry: true}
 
+// Withdrawn is for a copy that a Withdrawal has ended.
+var Withdrawn = &Refusal{Message: "another gateway has refused a copy of this transaction: try again later", Retry: true}
+
 // RefuseFull explains Full.
 func RefuseFull() *Refusal {
 	return &Refusal{Message: "the network takes no new transactions until it has room for them again", Retry: true}
@@ -70,27 +73,37 @@ func RefuseUsedNonce(sender common.Address, nonce, next uint64) *Refusal {
 // Copies asks a gateway what it knows of transactions that their clients may have sent there too.
 var Copies = rpc.Define[CopiesRequest, CopiesReply](103, "Copies", gateway)
 
-// A CopiesRequest names transactions.
+// A CopiesRequest names transactions, or else gaps. Release 4 reads only the Hashes.
 type CopiesRequest struct {
-	Hashes []common.Hash
+	Hashes      []common.Hash
+	Withdrawals []Withdrawal `msg:",omitempty"` // one for each of those, or none
+	Gaps        []Gap        `msg:",omitempty"`
 }
 
-// A CopiesReply lists those that the gateway may yet have run, and those that it has lately told to try again.
+// A Withdrawal says that a client is about to be refused a transaction, so that the copies which it has sent elsewhere should not run. The zero value asks for nothing.
+type Withdrawal struct {
+	IsSet  bool
+	Client string
+	Retry  bool // as in the Refusal
+}
+
+// A Gap is a nonce that a client's later ones have waited for.
+type Gap struct {
+	Sender common.Address
+	Nonce  uint64
+	Client string
+}
+
+// A CopiesReply lists the transactions that the gateway may yet have run, and those that it has lately refused.
 type CopiesReply struct {
 	Held    []common.Hash
 	Refused []common.Hash
-	Ages    []time.Duration // see AgeOf
+	Ages    []time.Duration // how long ago each of those was last refused
+	// MayFill says for each of the Gaps whether that nonce may be at this gateway, or on its way back to it. It is empty if the gateway can't tell.
+	MayFill []bool `msg:",omitempty"`
 }
 
-// AgeOf returns how long ago Refused[i] was last refused. Earlier builds don't say, so their refusals count as new.
-func (r *CopiesReply) AgeOf(i int) time.Duration {
-	if i >= len(r.Ages) {
-		return 0
-	}
-	return r.Ages[i]
-}
-
-//msgp:tuple Bid BacklogNews LateArrival Resend Original
+//msgp:tuple Withdrawal Gap Bid BacklogNews LateArrival Resend Original
 
 // TellBacklog passes between gateways while transactions wait there for long. It is not sent again.
 var TellBacklog = rpc.Define[BacklogNews, None](93, "TellBacklog", gateway).Batched()

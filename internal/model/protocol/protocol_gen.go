@@ -3125,24 +3125,45 @@ func (z *ContractSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopiesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Held"
-	o = append(o, 0x83, 0xa4, 0x48, 0x65, 0x6c, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0001 := range z.Held {
-		o = msgp.AppendBytes(o, (z.Held[za0001])[:])
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.MayFill == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Refused"
-	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Refused)))
-	for za0003 := range z.Refused {
-		o = msgp.AppendBytes(o, (z.Refused[za0003])[:])
-	}
-	// string "Ages"
-	o = append(o, 0xa4, 0x41, 0x67, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
-	for za0005 := range z.Ages {
-		o = msgp.AppendDuration(o, z.Ages[za0005])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Held"
+		o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+		for za0001 := range z.Held {
+			o = msgp.AppendBytes(o, (z.Held[za0001])[:])
+		}
+		// string "Refused"
+		o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Refused)))
+		for za0003 := range z.Refused {
+			o = msgp.AppendBytes(o, (z.Refused[za0003])[:])
+		}
+		// string "Ages"
+		o = append(o, 0xa4, 0x41, 0x67, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
+		for za0005 := range z.Ages {
+			o = msgp.AppendDuration(o, z.Ages[za0005])
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "MayFill"
+			o = append(o, 0xa7, 0x4d, 0x61, 0x79, 0x46, 0x69, 0x6c, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MayFill)))
+			for za0006 := range z.MayFill {
+				o = msgp.AppendBool(o, z.MayFill[za0006])
+			}
+		}
 	}
 	return
 }
@@ -3222,6 +3243,25 @@ func (z *CopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "MayFill":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayFill")
+				return
+			}
+			if cap(z.MayFill) >= int(zb0005) {
+				z.MayFill = (z.MayFill)[:zb0005]
+			} else {
+				z.MayFill = make([]bool, zb0005)
+			}
+			for za0006 := range z.MayFill {
+				z.MayFill[za0006], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MayFill", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3236,19 +3276,60 @@ func (z *CopiesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopiesReply) Msgsize() (s int) {
-	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Refused) * (32 * (msgp.ByteSize))) + 5 + msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.DurationSize))
+	s = 1 + 5 + msgp.ArrayHeaderSize + (len(z.Held) * (32 * (msgp.ByteSize))) + 8 + msgp.ArrayHeaderSize + (len(z.Refused) * (32 * (msgp.ByteSize))) + 5 + msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.DurationSize)) + 8 + msgp.ArrayHeaderSize + (len(z.MayFill) * (msgp.BoolSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CopiesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Hashes"
-	o = append(o, 0x81, 0xa6, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0001 := range z.Hashes {
-		o = msgp.AppendBytes(o, (z.Hashes[za0001])[:])
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Withdrawals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Gaps == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Hashes"
+		o = append(o, 0xa6, 0x48, 0x61, 0x73, 0x68, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+		for za0001 := range z.Hashes {
+			o = msgp.AppendBytes(o, (z.Hashes[za0001])[:])
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Withdrawals"
+			o = append(o, 0xab, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Withdrawals)))
+			for za0003 := range z.Withdrawals {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendBool(o, z.Withdrawals[za0003].IsSet)
+				o = msgp.AppendString(o, z.Withdrawals[za0003].Client)
+				o = msgp.AppendBool(o, z.Withdrawals[za0003].Retry)
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Gaps"
+			o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+			for za0004 := range z.Gaps {
+				o, err = z.Gaps[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0004)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -3290,6 +3371,64 @@ func (z *CopiesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Withdrawals":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Withdrawals")
+				return
+			}
+			if cap(z.Withdrawals) >= int(zb0003) {
+				z.Withdrawals = (z.Withdrawals)[:zb0003]
+			} else {
+				z.Withdrawals = make([]Withdrawal, zb0003)
+			}
+			for za0003 := range z.Withdrawals {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdrawals", za0003)
+					return
+				}
+				if zb0004 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+					return
+				}
+				z.Withdrawals[za0003].IsSet, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdrawals", za0003, "IsSet")
+					return
+				}
+				z.Withdrawals[za0003].Client, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdrawals", za0003, "Client")
+					return
+				}
+				z.Withdrawals[za0003].Retry, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Withdrawals", za0003, "Retry")
+					return
+				}
+			}
+		case "Gaps":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+			if cap(z.Gaps) >= int(zb0005) {
+				z.Gaps = (z.Gaps)[:zb0005]
+			} else {
+				z.Gaps = make([]Gap, zb0005)
+			}
+			for za0004 := range z.Gaps {
+				bts, err = z.Gaps[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3304,7 +3443,14 @@ func (z *CopiesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopiesRequest) Msgsize() (s int) {
-	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize)))
+	s = 1 + 7 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize))) + 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.Withdrawals {
+		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Withdrawals[za0003].Client) + msgp.BoolSize
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0004 := range z.Gaps {
+		s += z.Gaps[za0004].Msgsize()
+	}
 	return
 }
 
@@ -7543,6 +7689,54 @@ func (z *ForwardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForwardRequest) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Raw) + msgp.StringPrefixSize + len(z.Client) + msgp.Uint64Size + msgp.DurationSize + z.RunBy.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Gap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Sender)[:])
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendString(o, z.Client)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Gap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Sender)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	z.Client, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Gap) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Client)
 	return
 }
 
@@ -27022,6 +27216,54 @@ func (z *Watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Watermark) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Withdrawal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.IsSet)
+	o = msgp.AppendString(o, z.Client)
+	o = msgp.AppendBool(o, z.Retry)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Withdrawal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.IsSet, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsSet")
+		return
+	}
+	z.Client, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	z.Retry, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Retry")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Withdrawal) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Client) + msgp.BoolSize
 	return
 }
 

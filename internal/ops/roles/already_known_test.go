@@ -114,13 +114,25 @@ func TestACopyGetsTheHashWhileItsTransactionHasOnlyAPosition(t *testing.T) {
 }
 
 func TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown(t *testing.T) {
-	known.Bug(t, 549).FailsWith("the answer is already known")
 	if clocktest.Run(t, TestAFirstSendGetsTheHashThoughTheLeadersRepliesAreLostAndAGatewayIsDown) {
 		return
 	}
 	g := startDeafGateway(t)
 	g.Stop("gateway-2")
 	if _, err := g.firstSendWhoseRepliesAreLost(); err != nil {
+		t.Errorf("the answer is %v", err)
+	}
+}
+
+// Only the stopped gateway could say that it has not given the receipt.
+func TestACopyGetsTheHashWhileItsTransactionHasOnlyAPositionAndAGatewayIsDown(t *testing.T) {
+	known.Bug(t, 549).FailsWith("the answer is already known")
+	if clocktest.Run(t, TestACopyGetsTheHashWhileItsTransactionHasOnlyAPositionAndAGatewayIsDown) {
+		return
+	}
+	g := startDeafGateway(t)
+	g.Stop("gateway-2")
+	if _, err := g.copyOfWhatHasItsPosition(); err != nil {
 		t.Errorf("the answer is %v", err)
 	}
 }
