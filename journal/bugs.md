@@ -532,7 +532,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [547](bug-547-keys-in-the-backup.md) | `weft recover` could put every private key into the backup | fixed |
 | [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
 | [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
-| [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | open: [known issue](../docs/known-issues.md) |
+| [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | fixed |
 | [553](bug-553-another-networks-cluster-file.md) | A recovery took another network's cluster file, if the genesis was the same | fixed |
 | [554](bug-554-an-idle-store-kept-an-old-proof.md) | An idle archive host's disk kept an old proof, so a recovery without history could not link it | fixed |
 | [555](bug-555-answers-for-the-old-chain.md) | An imported network answered for the old chain: its hashes from EIP-2935's contract, and no logs from block 0 | fixed |

@@ -249,6 +249,9 @@ func (id Identity) relatedLabels(ctx context.Context, store objects.Store) ([]ui
 
 // TakeOver gives a store to the log. While the store has two labels, no node and no restore uses it.
 func (id Identity) TakeOver(ctx context.Context, store objects.Store) error {
+	if err := id.note(ctx, store); err != nil {
+		return err
+	}
 	if err := history.AddLabel(ctx, store, id.Log); err != nil {
 		return err
 	}

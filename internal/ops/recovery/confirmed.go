@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,17 @@ func (p *plan) named(ran backup.Identity, tries []backup.Identity) (position ent
 		stopBefore(shared + 1)
 	}
 	return position, block, nil
+}
+
+// assumeSeeded is for an identity from a store's note. Only the lost folder said whether sequencers were restored from its tries.
+func (r *recovery) assumeSeeded(id backup.Identity) (err error) {
+	if id.Former == nil || r.First {
+		return nil
+	}
+	for _, try := range append(slices.Clone(id.Tries), id) {
+		err = errors.Join(err, restore.AssumeSeeded(r.Backup, try.Log))
+	}
+	return err
 }
 
 // mayHaveRival reports whether a recovery from another folder could have left no trace here. That one may have ended the log anywhere.

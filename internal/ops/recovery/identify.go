@@ -45,13 +45,12 @@ func identify(ctx context.Context, b *backup.Backup, options Options) (id backup
 	} else if found == nil {
 		return id, false, fmt.Errorf("%w, and no survivor says which log was lost: give the nodes' folders with --log, or history's store with --history", err)
 	}
-	for _, l := range found {
-		id = backup.Identity{Settings: b.SettingsHash(), Log: l.Log, Past: l.Past}
-		if !slices.ContainsFunc(found, func(other catalog.Lineage) bool { return !id.Knows(other.Log) }) {
+	for _, id = range found {
+		if !slices.ContainsFunc(found, func(other backup.Identity) bool { return !id.Knows(other.Log) }) {
 			return passingOver(id, unrun), false, b.CheckMarks(id)
 		}
 	}
-	other := found[slices.IndexFunc(found, func(other catalog.Lineage) bool { return !id.Knows(other.Log) })]
+	other := found[slices.IndexFunc(found, func(other backup.Identity) bool { return !id.Knows(other.Log) })]
 	return id, false, fmt.Errorf("the survivors are of two logs, %016x and %016x, and neither was recovered from the other: leave out those of one", id.Log, other.Log)
 }
 
@@ -79,9 +78,9 @@ func hasOwnParts(b *backup.Backup) bool {
 	return err == nil || root.In(backup.LedgerFile).ReadChecked(new(ledger.Ledger)) == nil
 }
 
-// lineages returns those of the nodes' labels, and of the stores whose log no label knows.
+// lineages returns the logs of the nodes' labels, and of the stores whose log no label knows. A store's note of a log says more than those do.
 // unrun are the logs of recoveries whose folders are lost, and which have left nothing in a store but their labels.
-func lineages(ctx context.Context, b *backup.Backup, options Options) (found []catalog.Lineage, unrun []uint64, _ error) {
+func lineages(ctx context.Context, b *backup.Backup, options Options) (ids []backup.Identity, unrun []uint64, _ error) {
 	found, stores, err := readLabels(b, options.Logs)
 	if err != nil {
 		return nil, nil, err
@@ -129,10 +128,17 @@ func lineages(ctx context.Context, b *backup.Backup, options Options) (found []c
 			found = append(found, l)
 		}
 	}
-	if hasLabel || found == nil {
-		return found, unrun, nil
+	for _, l := range found {
+		noted, err := b.NotedIdentity(ctx, l.Log, labelled)
+		if err != nil {
+			return nil, nil, err
+		}
+		ids = append(ids, *cmp.Or(noted, &backup.Identity{Settings: b.SettingsHash(), Log: l.Log, Past: l.Past}))
 	}
-	return found, unrun, checkGenesis(ctx, b, labelled, options.SameGenesis)
+	if hasLabel || found == nil {
+		return ids, unrun, nil
+	}
+	return ids, unrun, checkGenesis(ctx, b, labelled, options.SameGenesis)
 }
 
 // readLabels returns the lineages in the nodes' labels, and the stores of history in the folders that have no label. It refuses another genesis.
@@ -202,7 +208,7 @@ func logsThatRan(ctx context.Context, store objects.Store, refs []segment.Ref, l
 	return ran, unrun, nil
 }
 
-// checkLateSurvivors is for a lineage that was pieced together. A log of which no node has survived may be only a
+// checkLateSurvivors is for a lineage that was pieced together, as without a note in the store. A log of which no node has survived may be only a
 // recovery's that never ran, and then a survivor of the log before it has transactions that this plan would lose.
 func (p *plan) checkLateSurvivors() error {
 	hasRun := slices.ContainsFunc(p.survivors, func(s *remnant) bool { return s.log == p.base.Log }) ||

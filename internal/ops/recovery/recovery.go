@@ -222,6 +222,9 @@ func Run(ctx context.Context, b *backup.Backup, options Options) (*Result, error
 		return nil, err
 	}
 	teams = p.recount(ctx, teams)
+	if !isSaved && len(tries) == 0 {
+		id = id.Alone()
+	}
 	if err := r.furnish(ctx, id, isSaved); err != nil {
 		return nil, err
 	}
@@ -241,7 +244,10 @@ func Run(ctx context.Context, b *backup.Backup, options Options) (*Result, error
 func (r *recovery) furnish(ctx context.Context, id backup.Identity, isSaved bool) error {
 	r.madeStore = false
 	if !isSaved {
-		if err := errors.Join(r.MarkVersion(), r.SaveIdentity(id)); err != nil {
+		if err := errors.Join(r.MarkVersion(), r.assumeSeeded(id)); err != nil {
+			return err
+		}
+		if err := r.SaveIdentity(id); err != nil {
 			return err
 		}
 	}

@@ -105,6 +105,12 @@ func UseUpSeed(b *backup.Backup, id backup.Identity, name string, seeding backup
 	return nil
 }
 
+// AssumeSeeded makes WasSeeded true of a log.
+func AssumeSeeded(b *backup.Backup, log uint64) error {
+	seeded := b.Root().In(seededFolder)
+	return errors.Join(seeded.Make(), seeded.In(fmt.Sprintf("%016x-unknown", log)).WriteJSON(0))
+}
+
 // WasSeeded reports whether the backup has a record that some sequencer was given the start of a log.
 func WasSeeded(b *backup.Backup, log uint64) (bool, error) {
 	names, err := b.Root().In(seededFolder).List()
