@@ -17,9 +17,12 @@ But a snapshot also says which block its host has seen, and a recovery uses it o
 | Take the new layers, and keep the old block in the description | The store in those layers has the new block too, so the two would differ |
 | Name snapshots by their blocks too | Every command that reads a backup knows them by position |
 
+## When the series changes
+With another `--upload`, the new snapshot must replace the old, whose store may be lost. Version 4 then lost the earlier times of that idle stretch.
+Now the second option holds there: the description takes the new layers, and keeps the old block. That the two differ does no harm once history confirms both, since they are then the same state; a host whose store has seen more of an ended log is nothing new either. So that round waits for history to seal the new block. To keep both descriptions instead would have needed the old store.
+
 ## What is left
-If the series changes while the network is idle, as with another `--upload`, the new snapshot still replaces the old, whose store may be lost. Earlier times within that idle stretch then need an older snapshot.
 The command's own reading mends nothing, and has no `--rate`.
 
 ## Tests
-`TestAnIdleNetworkGoesBackToItsFirstManifest` and `TestAnIdleNetworksSnapshotIsReadThoughNoUploadBuildsOnIt`, in `ops/backup`.
+`TestAnIdleNetworkGoesBackToItsFirstManifest`, `TestAnIdleNetworkGoesBackToBeforeItsUploadsMoved` and `TestAnIdleNetworksSnapshotIsReadThoughNoUploadBuildsOnIt`, in `ops/backup`.

@@ -24,12 +24,14 @@ A number that it does not know is another copy's. It then begins new directories
 
 To the store, a copy that runs first looks like the original. So the folder also notes its path, and under another it takes no turn, and only leaves its number.
 
+That left a copy at the same path of another machine, which ran first. So the folder now also notes the inode of its log's mark, which is written once. Unlike the machine's name, that is the same in every container; unlike a time of change, it outlasts `chown` and hard links. To sweep only after two turns would merely have let the copy delete one round later. A file system whose inodes change at each mount pays a whole upload for each.
+
 Groups that finish together share a turn. One costs three calls of the store, and two small synced files.
 
 ## What stays
-- A copy at the same path of another machine, which runs before the original does, *is* the backup until the original's next round. It deletes by its own `--keep` meanwhile, as the original would. A copy that never runs is good for only that long too.
+- A clone of the whole disk, at the same path, differs in nothing. If it runs before the original does, it *is* the backup until the original's next round. It deletes by its own `--keep` meanwhile, as the original would. A copy that never runs is good for only that long too.
 - A copy, or a move of the folder, costs a whole upload, and the old directories stay until the operator deletes them.
 
 ## Tests
-`TestCopiesOfAFolderDeleteNoneOfEachOthersLayers`, in a folder and a bucket, and `TestOnceTwoCopiesHaveTakenTurnsNeitherMaySweep`.
+`TestCopiesOfAFolderDeleteNoneOfEachOthersLayers`, in a folder and a bucket, `TestACopyAtTheSamePathThatRunsFirstDeletesNoLayers`, and `TestOnceTwoCopiesHaveTakenTurnsNeitherMaySweep`.
 On real processes, a folder and its copy ran two rounds at the same time. The copy began new directories at once. The original failed its first round, and did so in its second. `weft verify --group` then passed on both.

@@ -565,10 +565,14 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [604](bug-604-an-order-to-delete-never-expired.md) | A machine that woke from a freeze deleted a group's last store | fixed |
 | [605](bug-605-a-kill-missed-a-crashing-node.md) | `weft up kill` did nothing to a crashing node, whose folder was then deleted | fixed |
 | [606](bug-606-a-restore-read-the-ledger-twice.md) | A restore failed if the running backup renewed its ledger meanwhile | fixed |
+| [607](bug-607-a-lost-store-of-uploads.md) | A lost store of uploads, or only its label, stopped a recovery that could do without it | fixed |
+| [608](bug-608-a-lost-bucket-of-history.md) | A lost bucket of history, or only its label, stopped a recovery from whole survivors | fixed |
 | [609](bug-609-a-recovery-gave-up-a-removed-groups-snapshots.md) | A recovery set aside the kept snapshots of a removed group | fixed |
+| [610](bug-610-an-upload-seemed-stalled.md) | Once much state had left a group, none of its uploads ended | fixed |
 | [611](bug-611-verify-saw-no-index.md) | `weft verify --group` failed for an idle group after a drop | fixed |
 | [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
 | [637](bug-637-a-page-of-the-stream-never-ended.md) | The stream stopped for every reader who resumed before a batch that deploys contracts and calls them | fixed |
+| [638](bug-638-a-repeated-deletion-answered-404.md) | On a store that answers 404 to a repeated deletion, proofs stopped | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/ops/backup"
@@ -136,10 +137,13 @@ func listBackupCommand() *cobra.Command {
 			if len(kept) == 0 && err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), `It has no manifest. "weft backup" writes those with --upload or --keep, in each round of all groups.`)
 			}
+			isAway := map[upload.Place]bool{}
 			for _, m := range kept {
 				content := fmt.Sprint(len(m.Snapshots), " groups")
 				if lacking := b.Lacking(m); lacking != nil {
 					content = fmt.Sprintf("NOT WHOLE: it has lost the snapshots of the groups %v", lacking)
+				} else if away := b.OutOfReach(cmd.Context(), m, isAway); away != nil {
+					content += fmt.Sprintf(", but NOT WHOLE from here: the uploads' store %s is lost or out of reach", strings.Join(away, " and "))
 				}
 				fmt.Fprintf(cmd.OutOrStdout(), "%s  position %d  block %d  %s\n", m.Time.UTC().Format(time.RFC3339), m.Position, m.Block, content)
 			}

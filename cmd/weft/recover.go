@@ -102,6 +102,9 @@ func recoverCommand() *cobra.Command {
 		if err := deploy.Prepare(out, &next); err != nil {
 			return err
 		}
+		if err := checkApart(from, out); err != nil { // both may have been new
+			return errors.Join(err, os.Remove(out))
+		}
 		result, err := recovery.Run(cmd.Context(), b, options)
 		if err != nil {
 			return err
@@ -125,14 +128,25 @@ func recoverCommand() *cobra.Command {
 	return cmd
 }
 
-// checkApart keeps the new network's keys out of the backup, which goes to every machine.
+// checkApart keeps the new network's keys out of the backup, which goes to every machine. It sees through links and mounts, as far as the folders exist.
 func checkApart(from, out string) error {
 	backupDir, err := filepath.Abs(from)
 	outDir, other := filepath.Abs(out)
 	if err := errors.Join(err, other); err != nil {
 		return err
 	}
-	if within, err := filepath.Rel(backupDir, outDir); err == nil && filepath.IsLocal(within) {
+	within, err := filepath.Rel(backupDir, outDir)
+	isInside := err == nil && filepath.IsLocal(within)
+	if folder, err := os.Stat(backupDir); err == nil {
+		for dir := outDir; !isInside && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			if target, err := filepath.EvalSymlinks(dir); err == nil {
+				dir = target
+			}
+			info, err := os.Stat(dir)
+			isInside = err == nil && os.SameFile(info, folder)
+		}
+	}
+	if isInside {
 		return fmt.Errorf("--out would put every private key into the backup, %s, which each machine reads: choose a folder outside it", from)
 	}
 	return nil

@@ -292,7 +292,7 @@ func (h *historian) checkStore(ctx context.Context) error {
 		if err == nil && len(found) == 0 {
 			err = AddLabel(ctx, h.store, roster.Log)
 		}
-	case len(found) == 0 && err == nil && holdsLog(ctx, h.store, roster.Log):
+	case len(found) == 0 && err == nil && HoldsLog(ctx, h.store, catalog.Lineage{Log: roster.Log}):
 		h.standing.listAgain() // more than the label may have gone
 		err = AddLabel(ctx, h.store, roster.Log)
 	case len(found) == 0:

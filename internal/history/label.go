@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/platform/naming"
@@ -109,16 +110,16 @@ func markNetwork(ctx context.Context, store objects.Store, file *cluster.File, s
 	return nil
 }
 
-// holdsLog reports whether a store's objects say what its label would: some are of the log, and no recovery has ended that.
-func holdsLog(ctx context.Context, store objects.Store, log uint64) bool {
-	if ended, err := IsEnded(ctx, store, log); ended || err != nil {
+// HoldsLog reports whether a store's objects say what its label would: some are of the log or its past, and no recovery has ended that.
+func HoldsLog(ctx context.Context, store objects.Store, l catalog.Lineage) bool {
+	if ended, err := IsEnded(ctx, store, l.Log); ended || err != nil {
 		return false
 	}
 	return slices.ContainsFunc([]string{segment.Indexes, segment.Segments}, func(directory string) bool { // indexes are far fewer
 		listed, _ := store.List(ctx, directory, "") // the next check tries again
 		return slices.ContainsFunc(listed, func(object objects.Object) bool {
 			ref, ok := segment.ParseRef(object.Name, object.Bytes)
-			return ok && ref.Log == log
+			return ok && l.Has(ref)
 		})
 	})
 }

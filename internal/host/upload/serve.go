@@ -15,6 +15,7 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/layers"
 	"weft.dev/weft/internal/platform/node"
+	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/workers"
 )
@@ -48,7 +49,7 @@ type job struct {
 	id     uint64
 	cancel context.CancelFunc
 	expiry *time.Timer
-	bytes  atomic.Int64
+	bytes  atomic.Int64 // that it has read, of the host's state and of the uploads' store
 
 	done   chan struct{} // is closed once the rest is set
 	result protocol.UploadProgress
@@ -151,7 +152,7 @@ func (s *server) run(ctx context.Context, j *job, base Snapshot, pace *rate.Limi
 		return err
 	}
 	for below := base.Stack; ; {
-		made.Stack, err = below.Add(ctx, to, records)
+		made.Stack, err = below.Add(ctx, counted{to, &j.bytes}, records)
 		damage, isDamaged := errors.AsType[*layers.DamageError](err)
 		if !isDamaged {
 			break
@@ -167,4 +168,16 @@ func (s *server) run(ctx context.Context, j *job, base Snapshot, pace *rate.Limi
 	j.result.Bytes = j.bytes.Load()
 	j.result.Snapshot, err = json.Marshal(made)
 	return err
+}
+
+// counted adds what is read of a store to a job's progress. The host's own records don't move while it passes a run that has left the group.
+type counted struct {
+	objects.Store
+	bytes *atomic.Int64
+}
+
+func (c counted) Read(ctx context.Context, name string, offset int64, bytes int) ([]byte, error) {
+	data, err := c.Store.Read(ctx, name, offset, bytes)
+	c.bytes.Add(int64(len(data)))
+	return data, err
 }

@@ -61,6 +61,18 @@ func (f Folder) IsEmpty() bool {
 	return err == nil && (len(names) == 0 || slices.Equal(names, []string{"lost+found"}))
 }
 
+// inode returns 0 if the disk does not give one.
+func (f Folder) inode() uint64 {
+	info, err := f.FS.Stat(f.Path)
+	if err != nil {
+		return 0
+	}
+	if stat, isKnown := info.Sys().(*syscall.Stat_t); isKnown {
+		return stat.Ino
+	}
+	return 0
+}
+
 func (f Folder) Remove() error { return f.FS.RemoveAll(f.Path) }
 
 func (f Folder) Make() error {

@@ -230,8 +230,11 @@ func (id Identity) CheckLabel(ctx context.Context, store objects.Store) error {
 	return err
 }
 
-// CheckRelated makes sure that a store holds the backup's log, or one before it.
+// CheckRelated makes sure that a store holds the backup's log, or one before it. It may have lost its label, since each object names its log.
 func (id Identity) CheckRelated(ctx context.Context, store objects.Store) error {
+	if logs, err := history.Labels(ctx, store); err == nil && len(logs) == 0 && history.HoldsLog(ctx, store, id.Lineage()) {
+		return nil
+	}
 	_, err := id.relatedLabels(ctx, store)
 	return err
 }

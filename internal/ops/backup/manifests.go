@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"weft.dev/weft/internal/history/segment"
+	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/model/protocol"
@@ -66,6 +68,25 @@ func (b *Backup) Lacking(m Manifest) (groups []entry.Group) {
 		}
 	}
 	return groups
+}
+
+// OutOfReach returns the addresses of those of a manifest's stores of uploads that can't be used here.
+// It asks each series only once, and notes the answer in isAway.
+func (b *Backup) OutOfReach(ctx context.Context, m Manifest, isAway map[upload.Place]bool) (addresses []string) {
+	for g, position := range m.Snapshots {
+		s, err := b.readUpload(b.Root().Snapshot(g, position))
+		if err != nil { // it is copied, or Lacking
+			continue
+		}
+		if _, isAsked := isAway[s.Place]; !isAsked {
+			_, err := s.Open(ctx, b.Dialer())
+			isAway[s.Place] = err != nil
+		}
+		if address, _, _ := strings.Cut(s.Place.Address, "?"); isAway[s.Place] && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // ReviveNamed takes back the snapshots that manifests name, and that a recovery of version 4 has set aside because their groups were removed.

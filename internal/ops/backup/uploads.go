@@ -6,27 +6,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/layers"
-	"weft.dev/weft/internal/platform/naming"
 	"weft.dev/weft/internal/platform/objects"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/wait"
 )
 
 // An uploaded snapshot has a folder like any other, and is published, set aside and removed like any other.
@@ -34,7 +26,6 @@ import (
 
 const (
 	uploadFile = "uploaded"
-	policyFile = "policy"
 
 	// DefaultBytesPerSecond takes a host about ten minutes for 20 GB. journal/uploaded-backups.md has what it costs clients.
 	DefaultBytesPerSecond = 32 << 20
@@ -46,166 +37,6 @@ const (
 	storePatience = 5 * time.Second
 )
 
-// A policy is the content of policyFile: what the operator has asked for, so that a round without flags does the same.
-type policy struct {
-	Keep time.Duration
-	// Place takes the uploads of Log. Each log has its own series, so a recovered copy of the folder deletes nothing that the original needs.
-	Place upload.Place
-	Log   uint64
-	// Addresses says where each series was last seen, since a store may be moved.
-	Addresses map[uint64]string
-	// Folder is the backup's path when Place's series began. A copy elsewhere deletes nothing of that series, even if it runs first.
-	Folder string
-	// Turns has all of this folder's that the series may still have.
-	Turns []layers.Turn
-}
-
-// loadPolicy returns zero if there is none that can be read.
-func (b *Backup) loadPolicy() (p policy) {
-	err := b.Root().In(policyFile).ReadEither(func(f Folder) error { return f.ReadChecked(&p) })
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		b.Log.Warn("the backup no longer says where hosts upload, and how long it keeps snapshots", "error", err)
-	}
-	return p
-}
-
-// renewPolicy saves what the schedule asks for, and returns the place for uploads. A folder that has lost its policy begins a new series.
-func (k *keeper) renewPolicy(ctx context.Context) (upload.Place, error) {
-	old := k.loadPolicy()
-	p := old
-	p.Keep, p.Log, p.Addresses = cmp.Or(k.Schedule.Keep, old.Keep), k.id.Log, map[uint64]string{}
-	maps.Copy(p.Addresses, old.Addresses)
-	if p.Place.Address = cmp.Or(k.Upload, old.Place.Address); p.Place.Address != "" {
-		p.Keep = cmp.Or(p.Keep, DefaultKeep)
-		if p.Place != old.Place || p.Log != old.Log {
-			if err := p.settle(ctx, k.Backup, p.Log == old.Log); err != nil {
-				return p.Place, fmt.Errorf("the uploads' store: %w", err)
-			}
-		}
-	}
-	if p.Keep == 0 || p.Keep == old.Keep && p.Place == old.Place && p.Log == old.Log {
-		return p.Place, nil
-	}
-	return p.Place, k.Root().In(policyFile).WriteCheckedTwice(p)
-}
-
-// settle makes the place's store. It begins a series there, unless the present one may go on, and has been moved there.
-func (p *policy) settle(ctx context.Context, b *Backup, mayGoOn bool) error {
-	to, err := objects.OpenOver(b.Dialer(), p.Place.Address)
-	if err != nil {
-		return err
-	}
-	to = objects.WithDeadlines(to)
-	if err := to.Create(ctx); err != nil {
-		return err
-	}
-	if err := checkNotHistorys(ctx, to); err != nil {
-		return err
-	}
-	for series := range p.Addresses {
-		if _, err := (upload.Place{Address: p.Place.Address, Series: series}).Open(ctx, b.Dialer()); err == nil {
-			p.Addresses[series] = p.Place.Address
-		}
-	}
-	if mayGoOn && p.Addresses[p.Place.Series] == p.Place.Address {
-		return nil
-	}
-	return p.beginSeries(ctx, b, to)
-}
-
-// checkNotHistorys keeps the first label of uploads out of a store of history, where version 4 would take it for another network's.
-func checkNotHistorys(ctx context.Context, to objects.Store) error {
-	labels, err := to.List(ctx, objects.Labels, "")
-	hasUploads := slices.ContainsFunc(labels, func(o objects.Object) bool { return naming.Scan(o.Name, objects.UploadsLabelFormat, new(uint64)) })
-	if err != nil || hasUploads {
-		return err
-	}
-	logs, err := history.Labels(ctx, to)
-	if len(logs) > 0 {
-		return fmt.Errorf("%v is a store of history: give --upload another folder, or another prefix of the bucket. Nothing was changed", to)
-	}
-	return err
-}
-
-func (p *policy) beginSeries(ctx context.Context, b *Backup, to objects.Store) (err error) {
-	if p.Folder, err = filepath.Abs(b.Dir); err != nil {
-		return err
-	}
-	p.Place.Series, p.Turns = rand.Uint64(), nil
-	p.Addresses[p.Place.Series] = p.Place.Address
-	content := fmt.Sprintf("a backup of log %016x\n", p.Log)
-	return to.Put(ctx, p.Place.Label(), strings.NewReader(content), int64(len(content)))
-}
-
-// openSeries returns the place for a round of uploads, which no other copy of the folder has used.
-// If one has, the folder begins a new series. So will that one, and neither deletes anything more of the old.
-func (k *keeper) openSeries(ctx context.Context) (upload.Place, objects.Store, error) {
-	place, err := k.renewPolicy(ctx)
-	if err != nil {
-		return place, nil, err
-	}
-	to, err := place.Open(ctx, k.Dialer())
-	if err != nil {
-		return place, nil, fmt.Errorf("%w. If it is lost for good, give another with --upload", err)
-	}
-	if err := k.takeTurn(ctx, place, to); !errors.Is(err, layers.ErrShared) {
-		return place, to, err
-	}
-	k.Log.Warn("this folder has been copied or moved, so it uploads everything again, and deletes no more of its earlier directories",
-		"store", to.String(), "earlier", fmt.Sprintf("%016x-*", place.Series))
-	p := k.loadPolicy()
-	if p.Place != place {
-		return place, nil, k.errLostPolicy()
-	} else if err := p.beginSeries(ctx, k.Backup, to); err != nil {
-		return place, nil, err
-	} else if err := k.Root().In(policyFile).WriteCheckedTwice(p); err != nil {
-		return place, nil, err
-	}
-	return p.Place, to, k.takeTurn(ctx, p.Place, to)
-}
-
-// The folder that was read may then be an empty mount point.
-func (k *keeper) errLostPolicy() error {
-	return fmt.Errorf("%s has lost its file %q", k.Dir, policyFile)
-}
-
-// turns lets groups that end their uploads at about the same time share a turn.
-type turns struct {
-	begun atomic.Uint64
-	lock  wait.Mutex
-	taken uint64      // the count of begun for the last that succeeded
-	last  layers.Turn // and that turn
-}
-
-// takeTurn returns nil once a turn that began after the call has succeeded.
-func (k *keeper) takeTurn(ctx context.Context, place upload.Place, to objects.Store) error {
-	before := k.turns.begun.Load()
-	k.turns.lock.Lock()
-	defer k.turns.lock.Unlock()
-	if k.turns.taken > before {
-		return nil
-	}
-	count, p := k.turns.begun.Add(1), k.loadPolicy()
-	turn, directory := layers.Turn(rand.Uint64()), fmt.Sprintf("%016x-turns", place.Series)
-	if p.Place != place {
-		return k.errLostPolicy()
-	} else if path, err := filepath.Abs(k.Dir); err != nil {
-		return err
-	} else if path != p.Folder {
-		return cmp.Or(turn.Leave(ctx, to, directory), layers.ErrShared)
-	}
-	earlier := p.Turns[max(slices.Index(p.Turns, k.turns.last), 0):]
-	p.Turns = append(slices.Clip(earlier), turn)
-	if err := k.Root().In(policyFile).WriteCheckedTwice(p); err != nil {
-		return err
-	}
-	if err := turn.Take(ctx, to, directory, earlier); err != nil {
-		return err
-	}
-	k.turns.taken, k.turns.last = count, turn
-	return nil
-}
-
 // IsUploaded reports whether a snapshot's state lies in the uploads' store.
 func (f Folder) IsUploaded() bool {
 	return f.In(uploadFile).Stat() == nil || f.In(uploadFile).Spare().Stat() == nil
@@ -216,12 +47,8 @@ func (f Folder) readUpload() (s upload.Snapshot, _ error) {
 	return s, err
 }
 
-// copyUpload gives a snapshot the description that another folder has, or renews its own two copies.
-func (f Folder) copyUpload(from Folder) error {
-	s, err := from.readUpload()
-	if err != nil {
-		return err
-	}
+// writeUpload replaces one copy of a snapshot's description after the other, since either may be the only good one.
+func (f Folder) writeUpload(s upload.Snapshot) error {
 	return errors.Join(f.In(uploadFile).WriteChecked(s), f.In(uploadFile).Spare().WriteChecked(s))
 }
 
@@ -270,7 +97,7 @@ func (b *Backup) examineUpload(ctx context.Context, snapshot Folder) (_ store.Or
 }
 
 func (b *Backup) checkListed(ctx context.Context, s *upload.Snapshot) error {
-	from, err := s.Place.Open(ctx, b.Dialer())
+	from, err := s.Open(ctx, b.Dialer())
 	if err != nil {
 		return err
 	}
@@ -307,15 +134,27 @@ func (k *keeper) scrubUpload(ctx context.Context, g entry.Group, position uint64
 	switch file := snapshot.In(uploadFile); {
 	case !snapshot.Exists(): // it has been published or removed meanwhile
 		return nil
+	case errors.Is(err, upload.ErrAway) && k.isOfEarlierStore(snapshot):
+		k.Log.Warn("an earlier backup can't be checked, and is kept until --keep has passed", "snapshot", snapshot.Path, "error", err)
+		return nil
 	case err != nil:
 		return err
 	case !whole:
 		k.damaged.Store(g, true)
 		return k.Root().SetAside(g, position, DamagedPrefix)
 	case file.ReadChecked(&s) != nil || file.Spare().ReadChecked(&s) != nil:
-		return snapshot.copyUpload(snapshot)
+		if s, err = snapshot.readUpload(); err != nil {
+			return err
+		}
+		return snapshot.writeUpload(s)
 	}
 	return nil
+}
+
+// isOfEarlierStore reports whether the operator has given another store since a snapshot was uploaded, as after the loss of its own.
+func (k *keeper) isOfEarlierStore(snapshot Folder) bool {
+	s, err := k.readUpload(snapshot)
+	return err == nil && s.Place.Address != k.Upload
 }
 
 // upload is snapshot for a backup whose hosts upload. Any number of groups may be at it at once.
@@ -386,23 +225,30 @@ func (k *keeper) inTurn(ctx context.Context, hosts []*peers.Member) []*peers.Mem
 }
 
 // renewUpload takes a new upload at the position of a group's last snapshot, as an idle network gives. That snapshot stays if it is whole:
-// the new one has seen later blocks, so no recovery that ends before those could use it. Only a change of the series replaces it.
+// the new one has seen later blocks, so no recovery that ends before those could use it. Only a change of the series replaces its layers.
 func (k *keeper) renewUpload(ctx context.Context, g entry.Group, position uint64, made Folder) (isStillThere bool, _ error) {
 	k.changing.Lock()
 	present := k.Root().Snapshot(g, position)
 	isUploaded := present.IsUploaded()
 	old, unread := k.readUpload(present)
-	s, err := made.readUpload()
-	isOfSeries := unread == nil && old.Stack.Directory == s.Stack.Directory
-	if err == nil && isUploaded && !isOfSeries {
-		err = present.copyUpload(made)
-	}
 	k.changing.Unlock()
-	// The host has just read the layers that the two share.
-	if err != nil || !isOfSeries || !slices.ContainsFunc(old.Stack.Layers, func(l layers.Layer) bool { return !s.Stack.Has(l.ID) }) {
+	s, err := made.readUpload()
+	if err != nil || !isUploaded {
 		return true, err
 	}
-	from, err := old.Place.Open(ctx, k.Dialer())
+	if unread != nil || old.Stack.Directory != s.Stack.Directory {
+		if unread == nil && k.areBothConfirmed(ctx, g, made, old.Origin, s.Origin) { // and so have the same state
+			s.Origin.Reached = old.Origin.Reached
+		}
+		k.changing.Lock()
+		defer k.changing.Unlock()
+		return true, k.Root().Snapshot(g, position).writeUpload(s)
+	}
+	// The host has just read the layers that the two share.
+	if !slices.ContainsFunc(old.Stack.Layers, func(l layers.Layer) bool { return !s.Stack.Has(l.ID) }) {
+		return true, err
+	}
+	from, err := old.Open(ctx, k.Dialer())
 	if err == nil {
 		err = old.Stack.Read(ctx, from)(func(_, _ []byte) error { return nil })
 	}
@@ -410,6 +256,14 @@ func (k *keeper) renewUpload(ctx context.Context, g entry.Group, position uint64
 		return false, k.setAsideAllWith(g, []uint64{damage.Layer})
 	}
 	return true, err
+}
+
+// areBothConfirmed reports whether history confirms two origins of a snapshot. It waits for the block of the later.
+func (k *keeper) areBothConfirmed(ctx context.Context, g entry.Group, snapshot Folder, earlier, later store.Origin) bool {
+	if k.awaitHistory(ctx, later.Reached.Block, patience) != nil {
+		return false
+	}
+	return k.past().CheckOrigin(ctx, g, snapshot, earlier) == nil && k.past().CheckOrigin(ctx, g, snapshot, later) == nil
 }
 
 // askToUpload returns once a host has finished, failed or stalled.

@@ -92,7 +92,7 @@ func (p *plan) commit(ctx context.Context, former backup.Identity, tries []backu
 			return nil, err
 		}
 	}
-	if r.Known, err = p.setSnapshotsAside(); err != nil {
+	if r.Known, err = p.setSnapshotsAside(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.adoptHosts(ctx); err != nil {

@@ -43,6 +43,7 @@ type plan struct {
 	// snapshots says of each that has been read whether a restore gets a whole copy of it.
 	snapshots map[backup.Folder]bool
 	origins   map[backup.Folder]store.Origin // of those copies
+	away      map[backup.Folder]error        // why an uploaded one could not be read, which says nothing of it
 	starts    map[entry.Group]start
 	// emptied are the groups that have no start, and need none, since all has been moved out of them by the end. They count as removed.
 	emptied []entry.Group
@@ -53,6 +54,7 @@ type plan struct {
 func (r *recovery) plan(ctx context.Context, base backup.Identity, earlier ...objects.Store) (*plan, error) {
 	drafts := objects.Folder(r.FS, r.work.In(fmt.Sprintf("history-%016x", base.Log)).Path)
 	p := &plan{recovery: r, base: base, saved: r.LoadLedger(base), snapshots: map[backup.Folder]bool{}, origins: map[backup.Folder]store.Origin{}, starts: map[entry.Group]start{}}
+	p.away = map[backup.Folder]error{}
 	p.all = &backup.Union{Store: drafts, Replicas: map[string][]*backup.Replica{}}
 	if err := errors.Join(drafts.Create(ctx), p.gather(ctx)); err != nil {
 		return nil, err
@@ -354,7 +356,7 @@ func (p *plan) fill(ctx context.Context) error {
 
 // setSnapshotsAside renames those that are damaged, or were passed over for a group's start, and publishes the rest.
 // It returns the furthest position of any.
-func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
+func (p *plan) setSnapshotsAside(ctx context.Context) (furthest entry.Position, _ error) {
 	root := p.Root()
 	groups, err := root.Groups() // not p.groups: a group may have been added just before the loss
 	if err != nil {
@@ -370,7 +372,7 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 			switch whole, read := p.snapshots[root.Snapshot(g, position)]; {
 			case entry.Position(position) <= p.certain.Last && read && !whole:
 				err = root.SetAside(g, position, backup.DamagedPrefix)
-			case p.isLost(g, position):
+			case p.isLost(ctx, g, position):
 				err = root.SetAside(g, position, backup.LostPrefix)
 			}
 			if err != nil {
@@ -385,13 +387,16 @@ func (p *plan) setSnapshotsAside() (furthest entry.Position, _ error) {
 }
 
 // isLost reports whether a snapshot is no part of the new log's past, or may not be. Later checks trust those that are left.
-func (p *plan) isLost(g entry.Group, position uint64) bool {
-	at := entry.Position(position)
-	if chosen, hasStart := p.starts[g]; hasStart {
+func (p *plan) isLost(ctx context.Context, g entry.Group, position uint64) bool {
+	at, snapshot := entry.Position(position), p.Root().Snapshot(g, position)
+	chosen, hasStart := p.starts[g]
+	if isReplaced := chosen.host != nil && at == chosen.position; p.away[snapshot] != nil && !isReplaced { // its store may come back
+		return at > p.certain.Last || p.past().CheckOrigin(ctx, g, snapshot, p.origins[snapshot]) != nil
+	} else if hasStart {
 		return at > chosen.position || at == chosen.position && !chosen.isSnapshot
 	}
 	// The group has been removed, but a recovery to an earlier time needs its snapshots.
-	seen, _ := p.ReadProof(p.Root().Snapshot(g, position), p.work.In("proof")) // whoever uses a damaged one passes it over
+	seen, _ := p.ReadProof(snapshot, p.work.In("proof")) // whoever uses a damaged one passes it over
 	return at > p.certain.Last || seen.Block > p.certain.LastBlock
 }
 

@@ -48,6 +48,12 @@ func askNeverStarted(why error) *backup.Question {
 	return &backup.Question{Why: why, Unknown: "whether that log was never started", Yes: "add --first-recovery", Risk: "its receipts are lost, and their positions are given out again", Instead: findOtherRecovery}
 }
 
+// askBucketLost is answered by Options.First too.
+func askBucketLost(why error) *backup.Question {
+	return &backup.Question{Why: why, Unknown: "whether that bucket is lost for good, and no network has been started from another recovery", Yes: "add --first-recovery",
+		Risk: "the blocks that only the bucket had are left out, and the other network's receipts are lost", Instead: "put its objects back, or mend its address in the cluster file"}
+}
+
 // askLateSurvivor is answered by Options.UntilGap.
 func askLateSurvivor(why error) *backup.Question {
 	return &backup.Question{Why: why, Unknown: "whether that recovery's log was started, so that the survivor's later transactions are lost already", Yes: "add --until-gap",

@@ -16,6 +16,7 @@ import (
 
 	"weft.dev/weft/internal/history"
 	"weft.dev/weft/internal/history/catalog"
+	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
@@ -276,8 +277,35 @@ func (r *recovery) openOwn(ctx context.Context, id backup.Identity) (err error) 
 		if logs, err := history.Labels(ctx, r.own); err != nil || len(logs) == 0 {
 			return err
 		}
+	} else if !r.CopiesHistory() {
+		if isLost, err := r.isBucketLost(ctx, id); isLost || err != nil {
+			return err
+		}
 	}
 	return id.CheckRelated(ctx, r.own)
+}
+
+// isBucketLost reports whether history's bucket has nothing of any log, so that the recovery fills it again.
+// It would have shown another recovery, so that takes the operator's word.
+func (r *recovery) isBucketLost(ctx context.Context, id backup.Identity) (bool, error) {
+	if r.First {
+		if err := r.own.Create(ctx); err != nil {
+			return false, fmt.Errorf("history's store, %v: %w", r.own, err)
+		}
+	}
+	for _, directory := range []string{history.LabelsDirectory, history.EndedDirectory, segment.Indexes, segment.Segments} {
+		listed, err := r.own.List(ctx, directory, "")
+		if objects.IsNoBucket(err) {
+			break
+		} else if err != nil || len(listed) > 0 {
+			return false, nil // the caller's check says so
+		}
+	}
+	if !r.First {
+		return false, askBucketLost(fmt.Errorf("history's store, %v, has nothing of log %016x", r.own, id.Log))
+	}
+	r.Log.Warn("history's bucket is empty, and is filled again with what the backup and the survivors have", "store", r.own)
+	return true, nil
 }
 
 // open finds the stores and reads the survivors' folders. It refuses those of another network.

@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/ops/backup"
@@ -63,7 +64,7 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 	atEnd := sync.OnceValues(func() (*ledger.Ledger, error) { return p.ledgerAtEnd(ctx) })
 	for _, g := range p.groups() {
 		s, err := p.startOf(ctx, g)
-		if _, isGap := errors.AsType[*backup.GapError](err); isGap || errors.Is(err, backup.ErrUnlinked) {
+		if _, isGap := errors.AsType[*backup.GapError](err); isGap || errors.Is(err, backup.ErrUnlinked) || errors.Is(err, upload.ErrAway) {
 			if l, unread := atEnd(); unread == nil && !slices.Contains(backup.Occupied(p.Cluster, l), g) {
 				p.emptied = append(p.emptied, g)
 				continue
@@ -82,6 +83,7 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 // If history does not lead on from any, the error is a question about one that only lacks a link, or else the gap.
 func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	var unlinked error // of the best state that the operator could vouch for
+	var away error     // of the newest snapshot whose store can't be used
 	isUsable := func(position entry.Position, linkErr error) (bool, error) {
 		if !errors.Is(linkErr, backup.ErrUnlinked) {
 			return linkErr == nil, linkErr
@@ -97,13 +99,19 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 	}
 	position, isFound, err := backup.LastWhole(positions, p.certain.Last, func(position uint64) (bool, error) {
 		snapshot := p.Root().Snapshot(g, position)
-		if whole, err := p.readSnapshot(ctx, g, position); !whole || err != nil {
+		if whole, err := p.readSnapshot(ctx, g, position); errors.Is(err, upload.ErrAway) {
+			away = cmp.Or(away, err)
+			return false, nil
+		} else if !whole || err != nil {
 			return false, err
 		}
 		return isUsable(entry.Position(position), p.past().CheckOrigin(ctx, g, snapshot, p.origins[snapshot]))
 	})
 	if err != nil {
 		return start{}, err
+	}
+	if away != nil {
+		p.Log.Warn("looking for another state of a group", "group", g, "why", away)
 	}
 	_, gap := backup.CheckGroupFrom(ctx, p.sealed, p.saved, g, position)
 	if gap == nil && isFound {
@@ -125,10 +133,10 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 		}
 	}
 	if gap != nil {
-		return start{}, cmp.Or(unlinked, fmt.Errorf("%w, or give the folder of one of the group's hosts with --log", gap))
+		return start{}, cmp.Or(away, unlinked, fmt.Errorf("%w, or give the folder of one of the group's hosts with --log", gap))
 	}
 	if err := checkGenesis(); err != nil {
-		return start{}, cmp.Or(unlinked, fmt.Errorf("group %d has no snapshot, so give the folder of one of its hosts with --log, or else its import: %w", g, err))
+		return start{}, cmp.Or(away, unlinked, fmt.Errorf("group %d has no snapshot, so give the folder of one of its hosts with --log, or else its import: %w", g, err))
 	}
 	if unlinked != nil {
 		p.Log.Info("the group will be replayed from its beginning", "group", g, "why", unlinked)
@@ -137,15 +145,20 @@ func (p *plan) startOf(ctx context.Context, g entry.Group) (start, error) {
 }
 
 // readSnapshot reports whether a restore gets a whole copy of a snapshot, and notes its origin.
-func (p *plan) readSnapshot(ctx context.Context, g entry.Group, position uint64) (whole bool, err error) {
+func (p *plan) readSnapshot(ctx context.Context, g entry.Group, position uint64) (whole bool, _ error) {
 	snapshot := p.Root().Snapshot(g, position)
 	// History had stopped at that fault, so the snapshot before it is still there. A published one may be the only one.
 	if isWaiting := snapshot != p.Root().Numbered(backup.GroupPrefix(g), position); isWaiting && entry.Position(position) >= p.doubtful {
 		p.snapshots[snapshot] = false
-	} else if _, read := p.snapshots[snapshot]; !read {
-		p.origins[snapshot], p.snapshots[snapshot], err = p.Examine(ctx, snapshot, p.work.In("snapshot"), p.CopyOrMend)
+	} else if _, read := p.snapshots[snapshot]; !read && p.away[snapshot] == nil {
+		origin, whole, err := p.Examine(ctx, snapshot, p.work.In("snapshot"), p.CopyOrMend)
+		if p.origins[snapshot] = origin; errors.Is(err, upload.ErrAway) {
+			p.away[snapshot] = err
+		} else if p.snapshots[snapshot] = whole; err != nil {
+			return false, err
+		}
 	}
-	return p.snapshots[snapshot], err
+	return p.snapshots[snapshot], p.away[snapshot]
 }
 
 // hostsOf returns a group's survivors from the plan's log, the furthest first. Archives come last, since they are far larger.

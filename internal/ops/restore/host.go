@@ -14,6 +14,7 @@ import (
 	"weft.dev/weft/internal/history/segment"
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
+	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
@@ -155,6 +156,7 @@ func adoptCopy(f backup.Folder) error {
 }
 
 // takeOut copies the group's newest snapshot that is whole or can be mended, or else makes its store at the genesis. It returns the position.
+// A restore passes over those whose store is away, but a rehearsal is meant to show that.
 // It passes over snapshots that no hash links to history, and asks about the first if history does not lead on from an earlier state.
 func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group, state backup.Folder, imports *backup.ImportFinder) (entry.Position, error) {
 	root := p.Root()
@@ -165,7 +167,7 @@ func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group
 	if p.GoesOn {
 		positions = coveringRetention(ctx, p, l, g, positions)
 	}
-	var unlinked error
+	var unlinked, away error
 	position, isFound, err := backup.LastWhole(positions, entry.Forever, func(number uint64) (bool, error) {
 		snapshot := root.Snapshot(g, number)
 		// An uploaded snapshot has no results, so history must have them all.
@@ -177,7 +179,11 @@ func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group
 		if published := root.Snapshot(g, number); !whole && published != snapshot { // by a backup that runs beside this
 			whole, err = p.CopyOrMend(ctx, published, state)
 		}
-		if !whole || err != nil {
+		if errors.Is(err, upload.ErrAway) && p.GoesOn {
+			p.Log.Warn("looking for another state", "why", err)
+			away = cmp.Or(away, err)
+			return false, nil
+		} else if !whole || err != nil {
 			return false, err
 		}
 		if err = p.CheckSnapshot(ctx, g, snapshot, state); !errors.Is(err, backup.ErrUnlinked) {
@@ -193,14 +199,14 @@ func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group
 		return false, nil
 	})
 	if _, gap := backup.CheckGroupFrom(ctx, p.Sealed, l, g, position); err != nil || gap != nil {
-		return 0, cmp.Or(err, unlinked, gap)
+		return 0, cmp.Or(err, away, unlinked, gap)
 	} else if isFound {
 		return position, nil
 	}
 	p.Log.Info("the group has no snapshot, so it is replayed from its beginning", "group", g)
 	imported, err := imports.OfGroup(ctx, g)
 	if err := errors.Join(err, state.Remove()); err != nil {
-		return 0, err
+		return 0, errors.Join(away, err)
 	}
 	s, err := store.Open(state.FS, state.Path, store.Options{})
 	if err != nil {
@@ -211,6 +217,7 @@ func takeOut(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group
 
 // coveringRetention moves the snapshot to the front from which a host gets back the old state of the retention.
 // An uploaded one has no past, so that is the newest that is older than the retention, or else the oldest from which history leads on.
+// The later ones follow, the oldest first.
 func coveringRetention(ctx context.Context, p backup.Past, l *ledger.Ledger, g entry.Group, positions []uint64) []uint64 {
 	chosen := 0
 	for ; chosen+1 < len(positions); chosen++ {
@@ -224,10 +231,8 @@ func coveringRetention(ctx context.Context, p backup.Past, l *ledger.Ledger, g e
 			break
 		}
 	}
-	if chosen == 0 {
-		return positions
-	}
-	return slices.Concat(positions[chosen:chosen+1], positions[:chosen], positions[chosen+1:])
+	slices.Reverse(positions[:min(chosen+1, len(positions))])
+	return positions
 }
 
 // replay brings a store from its position to the end of history, and returns that.

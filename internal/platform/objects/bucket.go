@@ -3,6 +3,7 @@ package objects
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -89,9 +90,12 @@ func (b *bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) 
 
 func (b *bucket) key(name string) string { return path.Join(b.prefix, name) }
 
+// IsNoBucket reports whether a call failed because the server says that the bucket does not exist.
+func IsNoBucket(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchBucket }
+
 // Create looks under the prefix, since the keys may allow nothing else.
 func (b *bucket) Create(ctx context.Context) error {
-	if _, err := b.List(ctx, Labels, ""); minio.ToErrorResponse(err).Code != minio.NoSuchBucket {
+	if _, err := b.List(ctx, Labels, ""); !IsNoBucket(err) {
 		return err
 	}
 	return b.client.MakeBucket(ctx, b.name, minio.MakeBucketOptions{Region: b.region})
@@ -183,6 +187,12 @@ func (b *bucket) List(ctx context.Context, directory, after string) (listed []Ob
 	return listed, context.Cause(ctx) // the listing just ends when the context does
 }
 
+// Delete allows for a store that answers 404 if the object is gone already, as Google's does.
+// A proxy may answer that too, and the client gives both the same code. So a listing decides.
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey && errors.Is(b.explain(ctx, name, 0, err), fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

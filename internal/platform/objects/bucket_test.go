@@ -191,3 +191,22 @@ func TestAFoldersPlaceholderIsNoObject(t *testing.T) {
 		t.Errorf("got %v, %v", listed, err)
 	}
 }
+
+// Bug 638.
+func TestADeletionThatAnswers404SucceedsOnlyIfTheObjectIsGone(t *testing.T) {
+	if clocktest.Run(t, TestADeletionThatAnswers404SucceedsOnlyIfTheObjectIsGone) {
+		return
+	}
+	b := newFrontedBucket(t)
+	b.put(func(w http.ResponseWriter, r *http.Request) bool {
+		return r.Method == http.MethodDelete && refuse(w, 404, "NoSuchKey")
+	})
+	noError(t, b.Delete(t.Context(), "a/2"))
+	if b.Delete(t.Context(), "a/1") == nil {
+		t.Error("an object that is still listed counts as deleted")
+	}
+	b.put(func(w http.ResponseWriter, r *http.Request) bool { http.NotFound(w, r); return true })
+	if b.Delete(t.Context(), "a/1") == nil {
+		t.Error("a proxy's 404 counts as a deletion")
+	}
+}

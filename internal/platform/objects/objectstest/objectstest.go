@@ -42,5 +42,18 @@ func Bucket(t testing.TB) string {
 		t.Cleanup(server.Close)
 		endpoint = server.URL
 	}
+	return newAddress(endpoint)
+}
+
+// BucketBehind is Bucket on the fake clock, with a function that sees each request first, and may delay it.
+func BucketBehind(t testing.TB, front func(*http.Request)) string {
+	bucket := imitation()
+	return newAddress(clocktest.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		front(r)
+		bucket.ServeHTTP(w, r)
+	})).URL)
+}
+
+func newAddress(endpoint string) string {
 	return "s3://weft-test-" + strings.ToLower(rand.Text()) + "/some/prefix?endpoint=" + endpoint
 }
