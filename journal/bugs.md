@@ -579,6 +579,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | fixed |
 | [583](bug-583-the-oldest-upload-was-removed.md) | A young backup removed the upload that a restore needed for old state | fixed |
 | [702](bug-702-a-hung-log-stopped-its-node.md) | A hung disk stopped a node at its next log line | fixed |
+| [703](bug-703-a-repeated-recovery-charged-twice.md) | A recovery that was repeated with a later end charged every team twice | fixed |
+| [704](bug-704-an-old-recovery-took-a-newer-log.md) | Version 4's `weft recover` ended a log under rules 5, which it could not restore | fixed |
 | [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
 | [612](bug-612-an-expired-authorization-stayed-pending.md) | An expired authorization left its wallet's `pending` nonce too high for good | fixed |
 | [613](bug-613-a-failed-payment-was-not-listed.md) | A payment that lacked funds was missing from its recipient's list, and from `trace_filter` | fixed |

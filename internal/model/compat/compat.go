@@ -70,7 +70,8 @@ var (
 	Store             = Format{"the store's format", Span{1, 4}}
 	Segment           = Format{"the format of history's segments", Span{1, 4}}
 	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 4}}
-	Backup            = Format{"the backup's format", Span{1, 4}}
+	// A backup is marked with version 5 once its log follows those rules, since version 4's tools can't recover that.
+	Backup = Format{"the backup's format", Span{1, 5}}
 )
 
 // PastRules are those under which this binary can run an entry again. History is never rewritten, so they

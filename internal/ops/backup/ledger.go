@@ -130,6 +130,9 @@ func (b *Backup) ReadLedger(file Folder) *ledger.Ledger {
 
 // saveLedger replaces all that the backup has.
 func (b *Backup) saveLedger(l *ledger.Ledger) error {
+	if err := b.MarkRules(l.Head.Rules); err != nil {
+		return err
+	}
 	if err := b.Root().In(LedgerFile).WriteCheckedTwice(l); err != nil {
 		return err
 	}

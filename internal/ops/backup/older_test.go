@@ -7,6 +7,8 @@ import (
 
 	"weft.dev/weft/internal/host/hosttest"
 	"weft.dev/weft/internal/model/compat"
+	"weft.dev/weft/internal/ops/backup"
+	"weft.dev/weft/internal/ops/recovery"
 	"weft.dev/weft/internal/ops/restore"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/format"
@@ -50,4 +52,23 @@ func TestNothingIsConvertedWhileAnOlderNodeAnswers(t *testing.T) {
 	mustSucceed(t, b.Keep(t.Context(), r.Operator, once))
 	_, err = restore.Node(t.Context(), b, self, vfs.NewMem(), nodetest.Dir)
 	mustSucceed(t, err)
+}
+
+// Bug 704.
+func TestABackupIsMarkedWithItsLogsRules(t *testing.T) {
+	if clocktest.Run(t, TestABackupIsMarkedWithItsLogsRules) {
+		return
+	}
+	r := hosttest.NewWithHistory(t, 2, 0, 600)
+	kept, made := newBackup(t, r), newBackup(t, r)
+	backUp(t, r, kept)
+	_, err := recovery.Run(t.Context(), made, recovery.Options{Logs: leave(r, "sequencer-0")})
+	mustSucceed(t, err)
+	for _, b := range []*backup.Backup{kept, made} {
+		if version, err := format.Of(b.FS, b.Dir); version != compat.Rules.Newest {
+			t.Errorf("the backup has the version %d, %v", version, err)
+		}
+		_, err := b.Identity()
+		mustSucceed(t, err)
+	}
 }

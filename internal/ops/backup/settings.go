@@ -40,6 +40,10 @@ type SavedTeams struct {
 	// ChangesFrom is the first position that the backup's own export lacked, or 0 if Export is still that. A recovery moves
 	// Export's position on, perhaps past changes that it could not read. If it is repeated, it must look for those again.
 	ChangesFrom entry.Position
+	// CountedFor is the log to whose start a recovery has brought Export's accounts, or 0. Uncounted are the exports that it had for that.
+	// If it is repeated, the log may end elsewhere or otherwise, so it begins with those again.
+	CountedFor uint64
+	Uncounted  []*protocol.TeamsExport
 	// LastNumber is the highest of a team that a recovery has seen to pay for anything. Export lacks that team if its addition is lost.
 	LastNumber uint16
 	// Keyless says that a recovery had to go without the teams. A later one looks for them again.
@@ -59,6 +63,11 @@ func (k *keeper) saveSettings(ctx context.Context) error {
 		return err
 	}
 	k.useNodes(roster)
+	if head, err := k.net.Latest(ctx); err == nil { // or else the next ledger shows the rules
+		if err := k.MarkRules(head.Rules); err != nil {
+			return err
+		}
+	}
 	stale := k.rereadSettings()
 	file := *k.edited
 	roster.CopyTo(&file)

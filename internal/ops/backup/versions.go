@@ -62,6 +62,14 @@ func decodeVersion1(from *gob.Decoder, value any) (err error) {
 // MarkVersion keeps older releases from the backup. It comes before the first write.
 func (b *Backup) MarkVersion() error { return format.Claim(b.FS, b.Dir, compat.Backup) }
 
+// MarkRules keeps the releases from the backup that don't know its log's rules. They would end that log, and then fail to restore it.
+func (b *Backup) MarkRules(rules compat.Version) error {
+	if marked, err := format.Of(b.FS, b.Dir); err != nil || marked >= rules {
+		return err
+	}
+	return format.Mark(b.FS, b.Dir, rules)
+}
+
 // IsOfEarlierRelease reports whether that release could still use the backup.
 func (b *Backup) IsOfEarlierRelease() bool {
 	version, err := format.Of(b.FS, b.Dir)

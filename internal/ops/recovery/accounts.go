@@ -15,23 +15,68 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/sequencer/order"
+	"weft.dev/weft/internal/sequencer/raftstore"
 )
 
+// isTrys reports whether the accounts are those that an earlier try at this recovery has counted. They are right only for the log that it has made.
+func (p *plan) isTrys(teams backup.SavedTeams, former backup.Identity) bool {
+	if teams.CountedFor != 0 {
+		return former.Rank(teams.CountedFor) == 0
+	}
+	// Version 4 left no note. It gave its end's position also to accounts from beyond that.
+	return len(p.tries) > 0 && teams.ChangesFrom > teams.Export.Position+1
+}
+
+// uncounted returns the backup's exports whose accounts are those of the old log at their positions.
+func (p *plan) uncounted(former backup.Identity) []*protocol.TeamsExport {
+	saved, err := p.KnownTeams()
+	switch {
+	case err != nil: // the teams are a survivor's
+		return nil
+	case p.isTrys(saved, former):
+		return saved.Uncounted
+	case saved.Passed == nil:
+		return []*protocol.TeamsExport{saved.Export}
+	}
+	return []*protocol.TeamsExport{saved.Passed, saved.Export}
+}
+
+// baseOf returns the accounts from which the count goes on: the last ones up to the log's end, or else those of the genesis.
+// If history does not lead on from there either, they are later ones, and no entry that they have is charged again.
+func (p *plan) baseOf(teams backup.SavedTeams, isTrys bool) *protocol.TeamsExport {
+	end := p.ledger.Head.Position
+	base := backup.LastUpTo(end, append([]*protocol.TeamsExport{p.keptTeams(end)}, teams.Uncounted...)...)
+	if !isTrys { // they may be of an earlier log, which has run beyond where it was ended
+		base = cmp.Or(base, backup.LastUpTo(end, teams.Export))
+	}
+	if base != nil {
+		return base
+	} else if backup.CheckWhole(p.sealed, 0) == nil {
+		return raftstore.FirstTeams(p.Cluster)
+	}
+	base = new(*teams.Export)
+	if len(teams.Uncounted) > 0 {
+		base = slices.MinFunc(teams.Uncounted, func(a, b *protocol.TeamsExport) int { return cmp.Compare(a.Position, b.Position) })
+	} else if saved, err := p.KnownTeams(); isTrys && err == nil {
+		base.Position = max(base.Position+1, saved.ChangesFrom) - 1
+	}
+	p.Log.Warn("the teams' accounts may include transactions that are lost", "upTo", base.Position)
+	return base
+}
+
 // recount returns the teams with the accounts as of the recovered log's end. It is done once, and not by each restore, so that all sequencers get the same.
+// isTrys is as of before the teams were updated.
 //
 // No outcome depends on the accounts, so no recovery fails for their sake: it warns, and goes on with what it has.
-func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.SavedTeams {
+func (p *plan) recount(ctx context.Context, teams backup.SavedTeams, former backup.Identity, isTrys bool) backup.SavedTeams {
 	end := p.ledger.Head.Position
 	saved, _ := p.KnownTeams() // if that fails, the teams are a survivor's
-	teams.LastNumber = max(teams.LastNumber, saved.LastNumber)
-	base := backup.LastUpTo(end, teams.Export)
-	if base == nil || teams.Log != p.base.Log { // a survivor of an earlier log may have run beyond where that was ended
-		base = cmp.Or(backup.LastUpTo(end, p.keptTeams(end), saved.Passed, saved.Export), base)
+	teams.LastNumber, teams.Uncounted = max(teams.LastNumber, saved.LastNumber), p.uncounted(former)
+	if !isTrys && teams.Log == p.base.Log {
+		teams.Uncounted = slices.DeleteFunc(teams.Uncounted, func(e *protocol.TeamsExport) bool { return e.Position == teams.Export.Position })
+		teams.Uncounted = append(teams.Uncounted, teams.Export)
 	}
-	if base == nil {
-		p.Log.Warn("the teams' accounts include transactions that are lost", "upTo", teams.Export.Position)
-		base = teams.Export
-	}
+	base := p.baseOf(teams, isTrys)
 	recount, err := order.NewRecount(teams.Export, base)
 	if err != nil {
 		p.Log.Warn("the teams' accounts stay as they were saved", "error", err)
@@ -75,7 +120,7 @@ func (p *plan) recount(ctx context.Context, teams backup.SavedTeams) backup.Save
 		p.Log.Warn("the teams' accounts lack entries that history has lost or dropped", "entries", unread)
 		teams.LastNumber = max(teams.LastNumber, p.lastOwner(ctx))
 	}
-	teams.Export, teams.Passed = recount.Export(end), nil
+	teams.Export, teams.Passed, teams.CountedFor = recount.Export(end), nil, p.newLog
 	return teams
 }
 

@@ -81,7 +81,7 @@ func (p *plan) commit(ctx context.Context, former backup.Identity, tries []backu
 		return nil, err
 	}
 	r.Gaps = slices.DeleteFunc(r.Gaps, func(gap catalog.Gap) bool { return gap.Last < file.History.DroppedBeforeBlock })
-	if err := p.MarkVersion(); err != nil {
+	if err := errors.Join(p.MarkVersion(), p.MarkRules(head.Rules)); err != nil {
 		return nil, err
 	}
 	if err := p.setLedgerAside(); err != nil {

@@ -219,10 +219,11 @@ func Run(ctx context.Context, b *backup.Backup, options Options) (*Result, error
 	if err != nil {
 		return nil, err
 	}
+	isTrys := p.isTrys(teams, former)
 	if teams, err = p.updateTeams(ctx, teams); err != nil {
 		return nil, err
 	}
-	teams = p.recount(ctx, teams)
+	teams = p.recount(ctx, teams, former, isTrys)
 	if !isSaved && len(tries) == 0 {
 		id = id.Alone()
 	}
