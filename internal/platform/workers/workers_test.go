@@ -3,7 +3,7 @@ package workers
 import (
 	"sync"
 	"testing"
-	"time"
+	"testing/synctest"
 )
 
 func idlers() int {
@@ -33,27 +33,33 @@ func together(n int) (idleMeanwhile int) {
 }
 
 func TestGoSetsNoLimitAndKeepsSomeGoroutinesForLater(t *testing.T) {
-	together(3 * maxIdle)
-	for deadline := time.Now().Add(time.Minute); idlers() < maxIdle; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("only %d goroutines stayed", idlers())
+	synctest.Test(t, func(t *testing.T) {
+		defer dismissAll()
+		together(3 * maxIdle)
+		if synctest.Wait(); idlers() != maxIdle {
+			t.Errorf("%d goroutines stayed", idlers())
 		}
-	}
-	if n := idlers(); n > maxIdle {
-		t.Errorf("%d goroutines stayed", n)
-	}
-	// Those of the first lot that are still ending may fill some places again.
-	if n := together(3 * maxIdle); n == maxIdle {
-		t.Error("no idle goroutine was used")
-	}
+		if n := together(3 * maxIdle); n != 0 {
+			t.Errorf("%d idle goroutines were not used", n)
+		}
+	})
 }
 
 func TestWorkGoesOnWhileHandsAreDismissed(t *testing.T) {
-	var all sync.WaitGroup
-	for range 10_000 {
-		all.Add(1)
-		Go(all.Done)
-		Dismiss()
-	}
-	all.Wait()
+	synctest.Test(t, func(*testing.T) {
+		defer dismissAll()
+		var all sync.WaitGroup
+		for range 10_000 {
+			all.Add(1)
+			Go(all.Done)
+			Dismiss()
+		}
+		all.Wait()
+	})
+}
+
+// dismissAll first lets each goroutine that is ending become idle, so that none is left to the next test.
+func dismissAll() {
+	synctest.Wait()
+	Dismiss()
 }
