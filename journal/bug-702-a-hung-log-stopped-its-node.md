@@ -19,4 +19,4 @@ Our own tests of hung disks missed it, since they hang the node's `vfs`, which t
 
 It costs a hand-over between two goroutines for each line. The main job logs nothing.
 
-The test is `TestALogThatHangsHoldsUpOneLineBriefly`, in `internal/platform/node`.
+The test is `TestALogThatHangsHoldsUpOneLineBriefly`, in `internal/platform/node`. The finder ran both cases again on real processes, and neither shows any more.

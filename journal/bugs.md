@@ -578,6 +578,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |
 | [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | fixed |
 | [583](bug-583-the-oldest-upload-was-removed.md) | A young backup removed the upload that a restore needed for old state | fixed |
+| [706](bug-706-a-tokens-transfers-vanished.md) | The console hid a token's transfers after 25 other transactions | fixed |
 | [702](bug-702-a-hung-log-stopped-its-node.md) | A hung disk stopped a node at its next log line | fixed |
 | [703](bug-703-a-repeated-recovery-charged-twice.md) | A recovery that was repeated with a later end charged every team twice | fixed |
 | [704](bug-704-an-old-recovery-took-a-newer-log.md) | Version 4's `weft recover` ended a log under rules 5, which it could not restore | fixed |

@@ -140,6 +140,14 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	}
 	b.search(last.TxHash.Hex()[:8])
 	b.sees("#lookup", "whole hash")
+	b.until("outcomePill({status: '0x0', expired: true}).textContent === 'expired'")
+
+	for range 25 { // bug 706: a whole page without a transfer
+		send(&deployed.ContractAddress, hexutil.MustDecode("0x313ce567"))
+	}
+	b.search(deployed.ContractAddress.Hex())
+	b.sees("#reported", "none in 25 transactions")
+	hasRows("#reported", 1+30)
 
 	for link, shown := range map[string]string{ // as wallets make them
 		"/tx/" + last.TxHash.Hex(): last.TxHash.Hex(), "/address/" + payee.Hex(): "1,234.5",

@@ -41,6 +41,7 @@ function groupHue(g) {
 const dim = text => el('span.dim', {}, text);
 const note = text => el('p.dim', {}, text);
 const pill = (state, text = state, title = '') => el(`span.pill.${state}`, {title}, text);
+const outcomePill = ({status, expired}) => Number(status) === 1 ? pill('committed') : pill('reverted', expired ? 'expired' : 'reverted');
 const groupTag = (g, text = `group ${g}`) => el('a.tag', {href: `#group/${g}`, style: groupHue(g)}, text);
 const link = (kind, value, text = short(value)) => el('a.mono', {href: `#${kind}/${value}`, title: value}, text);
 const bar = (part, state = 'ok') => el(`span.bar.${state}`, {style: `--part: ${part}`});

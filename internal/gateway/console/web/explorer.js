@@ -57,7 +57,7 @@ async function transactionRows(transactions, receipts) {
       link('tx', tx.hash), blockLink(tx.blockNumber), dim(timeOf(tx.blockTimestamp)),
       link('address', tx.from), tx.to || isCommitted ? link('address', tx.to ?? receipts[i].contractAddress) : dim('no contract'),
       methodOf(tx, methods),
-      BigInt(tx.value) > 0n && ether(tx.value), pill(isCommitted ? 'committed' : 'reverted'),
+      BigInt(tx.value) > 0n && ether(tx.value), outcomePill(receipts[i]),
     ];
   });
 }
@@ -144,6 +144,9 @@ function listsOf(address) {
     pagedTable('reported', 'Transfers of this token', transferColumns, async before => {
       const {receipts, next} = await transactions(before);
       const logs = receipts.flatMap(receipt => receipt.logs.toReversed()).filter(log => log.address === address.toLowerCase() && isTransfer(log));
+      // A list without rows is hidden, so that other addresses have none. A token's must stay, or its older transfers are out of reach.
+      const mayBeToken = () => factsOf(address).then(({symbol, decimals}) => symbol !== '' || decimals !== null, () => true);
+      if (logs.length === 0 && next !== null && await mayBeToken()) return {rows: [[dim(`none in ${counted(receipts.length, 'transaction')}`)]], next};
       return {rows: transferRows(logs, factsOf), next};
     }),
     pagedTable('transfers', ['Tokens that it sent or received', el('span', {}, 'as each token reports them')], transferColumns, async before => {

@@ -27,7 +27,7 @@ async function transactionPage(hash) {
   }
   const isCommitted = receipt && Number(receipt.status) === 1;
   const summary = el('section', {},
-    heading('Transaction', receipt ? pill(isCommitted ? 'committed' : 'reverted') : pill('void', 'not finished')),
+    heading('Transaction', receipt ? outcomePill(receipt) : pill('void', 'not finished')),
     facts({
       'Hash': el('span.mono', {}, hash),
       'Waits for': !receipt && await holdUp(tx),

@@ -38,7 +38,7 @@ async function showLatest(sightings) {
     const [tx, receipt, methods] = await Promise.all([rpc('eth_getTransactionByHash', hash), rpc('eth_getTransactionReceipt', hash), knownNames('methods')]).catch(() => []);
     return row(
       dim(number(position)), link('tx', hash), tx && el('span.clipped', {}, methodOf(tx, methods)),
-      receipt && Number(receipt.status) === 0 && pill('reverted'), el('span.end'), groupTags(groups, 3));
+      receipt && Number(receipt.status) === 0 && outcomePill(receipt), el('span.end'), groupTags(groups, 3));
   }));
   $('latest').ariaBusy = 'false';
   if (!isInUse()) fill('latest', rows.length > 0 ? rows : note('Nothing in the last second.'));
