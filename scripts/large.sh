@@ -4,4 +4,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-exec scripts/slow.sh -part large -stage "16 scripts/race.sh" "$@"
+exec scripts/slow.sh -part large -stage "32 scripts/race.sh" "$@"
