@@ -604,6 +604,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [642](bug-642-refusals-after-a-pause.md) | A group's pause got transactions refused, far below the limits | fixed with 641 |
 | [700](bug-700-a-forwarded-resend-is-refused.md) | A gateway refused a transaction that waited in its own pool, and then ran it | fixed |
 | [701](bug-701-a-deadline-in-the-lane.md) | A deadline was ignored while the lane had the job | fixed |
+| [671](bug-671-a-nonce-without-a-gap-was-queued.md) | `txpool_content` called a transaction queued though no nonce was missing | fixed |
 
 ## Earlier bugs
 

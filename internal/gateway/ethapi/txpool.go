@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,7 +16,7 @@ import (
 )
 
 // The txpool namespace shows a client its own unfinished transactions at this gateway. To show those of
-// other clients would let it trade ahead of them. A transaction is queued while it waits for an earlier nonce, and else pending.
+// other clients would let it trade ahead of them. A transaction is queued while an earlier nonce is missing, and else pending.
 type pool struct{ *Backend }
 
 // A client without a key is named by its IP address, which strangers behind the same router or proxy have too.
@@ -42,7 +43,20 @@ func (b *byReadiness[T]) of(tx txpool.Unfinished) *T {
 
 type byNonce = map[uint64]*Transaction
 
+// list calls a transaction early only if it is behind a gap, as go-ethereum does. In the pool it is early also while the one before it waits.
 func (p pool) list(ctx context.Context) ([]txpool.Unfinished, error) {
+	all, err := p.unfinished(ctx)
+	slices.SortFunc(all, func(a, b txpool.Unfinished) int { return cmp.Or(a.From.Cmp(b.From), cmp.Compare(a.Nonce, b.Nonce)) })
+	for i := 1; i < len(all); i++ {
+		before, tx := &all[i-1], &all[i]
+		if follows := tx.From == before.From && tx.Nonce <= before.Nonce+1; follows && !before.IsEarly {
+			tx.IsEarly = false
+		}
+	}
+	return all, err
+}
+
+func (p pool) unfinished(ctx context.Context) ([]txpool.Unfinished, error) {
 	turn, endTurn := context.WithCancel(context.WithoutCancel(ctx))
 	keepTurn := context.AfterFunc(ctx, endTurn)
 	if err := p.listing.Take(turn, identity.Of(ctx)); err != nil || !keepTurn() {

@@ -250,3 +250,18 @@ func TestNoCallAtLatestTellsOfABlockThatStillTakesTransactions(t *testing.T) {
 		}
 	}
 }
+
+// Bug 671.
+func TestOnlyATransactionBehindAGapIsQueued(t *testing.T) {
+	if clocktest.Run(t, TestOnlyATransactionBehindAGapIsQueued) {
+		return
+	}
+	r := startReader(t, cluster.Shape{Gateways: 1})
+	r.stopAll(cluster.Host)
+	for _, nonce := range []uint64{0, 1, 2, 4, 5} {
+		_ = r.Call(nil, "eth_sendRawTransactionSync", r.sign(cluster.DevKeys()[0], &types.LegacyTx{Nonce: nonce, To: &common.Address{1}, Gas: 21_000}), 100) // it times out
+	}
+	if got := r.get("txpool_status").Raw; got != `{"pending":"0x3","queued":"0x2"}` {
+		t.Errorf("the pool has %s", got)
+	}
+}
