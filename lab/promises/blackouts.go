@@ -16,17 +16,19 @@ import (
 
 // blackouts has no operator, so a question that only a person could settle breaks L6.
 func blackouts(s *stage) {
-	s.blackOutWithout(s.down(s.r.IntN(groups)), func() {})
+	s.blackOutWithout(minor(s.group(s.r.IntN(groups))[1:]...), func() {})
 	s.blackOutWithout(minor(s.some(1, s.role(cluster.History))...), func() {})
 }
 
 // doubtfulBlackouts leaves the sequencers without evidence of where the log ended, and then of the time.
 func doubtfulBlackouts(s *stage) {
+	confirmEnd := func() {
+		s.operated("L6", s.answer(s.awaitQuestion("O3", protocol.TopicLogEnd)), "the answer about the log's end")
+	}
 	absent := major(slices.Concat(s.role(cluster.History), s.group(s.r.IntN(groups))[:1])...)
 	absent.NoHistory = true
-	s.blackOutWithout(absent, func() {
-		s.operated("L6", s.answer(s.awaitQuestion("O3", protocol.TopicLogEnd)), "the answer about the log's end")
-	})
+	s.blackOutWithout(absent, confirmEnd)
+	s.blackOutWithout(s.down(s.r.IntN(groups)), confirmEnd)
 
 	sequencers := s.role(cluster.Sequencer)
 	setClocks := func(ahead time.Duration) {

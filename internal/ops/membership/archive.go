@@ -12,7 +12,6 @@ import (
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/peers"
-	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/wait"
 )
 
@@ -41,7 +40,7 @@ func (e *Editor) checkArchive(ctx context.Context, request *protocol.ChangeReque
 			if name == leaving.Name || !isReady(name) || stock.Oldest > oldest {
 				continue
 			}
-			if unread = peers.ScrubHost(ctx, e.network.Member(name)); unread == nil || rpc.IsUnserved(unread) { // the second release can't be asked
+			if unread = peers.ScrubHost(ctx, e.network.Member(name)); unread == nil {
 				request.Keeper = name
 				return nil
 			}

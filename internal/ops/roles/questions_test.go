@@ -91,16 +91,43 @@ func TestAPowerLossOfUnderAnHourNeedsNoPerson(t *testing.T) {
 		names        []string
 	}{
 		{"nothing", 3, nil},
-		{"a group", 3, []string{"host-1-0", "host-1-1"}},
-		{"a group, beside one history node", 1, []string{"host-1-0", "host-1-1"}},
-		{"a group, with no history", 0, []string{"host-1-0", "host-1-1"}},
+		{"a host, beside one history node", 1, []string{"host-1-0"}},
+		{"a host, with no history", 0, []string{"host-1-0"}},
 		{"a history node", 3, []string{"history-0"}},
-		{"the only history node", 1, []string{"history-0"}},
 		{"a history node and a host of each group", 3, []string{"history-0", "host-0-0", "host-1-0"}},
 	} {
 		t.Run(c.missing, func(t *testing.T) {
 			l, all := startWhole(t, c.historyNodes)
 			l.losePower(59*time.Minute, all, c.names...)
+			l.expectTrueTime()
+			l.asksNothing()
+		})
+	}
+}
+
+// The log goes on by one command, or by itself once one node of that kind is back, while the rest of them stay off.
+func TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing(t *testing.T) {
+	if clocktest.Run(t, TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing) {
+		return
+	}
+	for _, c := range []struct {
+		missing      string
+		historyNodes int
+		names        []string
+	}{
+		{"a group", 3, []string{"host-1-0", "host-1-1"}},
+		{"a group, beside one history node", 1, []string{"host-1-0", "host-1-1"}},
+		{"a group, with no history", 0, []string{"host-1-0", "host-1-1"}},
+		{"the only history node", 1, []string{"history-0"}},
+	} {
+		t.Run(c.missing, func(t *testing.T) {
+			l, all := startWhole(t, c.historyNodes)
+			l.losePower(58*time.Minute, all, c.names...)
+			l.needsAnswer(protocol.TopicLogEnd)
+
+			l.losePower(58*time.Minute, all, c.names...)
+			l.question(protocol.TopicLogEnd)
+			l.start(c.names[0])
 			l.expectTrueTime()
 			l.asksNothing()
 		})

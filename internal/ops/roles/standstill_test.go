@@ -76,7 +76,7 @@ func TestAfterARebootTheLogWaitsForMostNodesThatKeepData(t *testing.T) {
 
 	l.putBack(l.stop(l.sequencers...))
 	l.start(keepers[1:]...)
-	l.save()
+	l.needsAnswer(protocol.TopicLogEnd)
 }
 
 func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
@@ -254,9 +254,9 @@ func TestANodeThatHasLostItsDiskEndsNoWaitForTheOthers(t *testing.T) {
 				t.Fatalf("position %d was given out a second time", head.Position)
 			}
 
-			// Once all have answered, nobody is left to wait for, however little they know.
+			// All have answered, but know nothing.
 			l.putBack(map[string]vfs.FS{holder: vfs.NewCrashableMem(), "sequencer-0": newer["sequencer-0"]})
-			l.save()
+			l.needsAnswer(protocol.TopicLogEnd)
 		})
 	}
 }
@@ -266,8 +266,8 @@ func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
 	if clocktest.Run(t, TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty) {
 		return
 	}
-	const idle, dead = "host-0-0", "host-1-0"
-	l := newLineage(t, cluster.Shape{Groups: 2})
+	const idle, dead = "host-0-0", "host-0-1"
+	l := newLineage(t, cluster.Shape{Replicas: 2})
 	l.start(l.sequencers...)
 	l.meet(idle, dead)
 	l.stop(dead)
@@ -279,6 +279,25 @@ func TestAnEarlierReleasesIdleNodeDoesNotCountAsEmpty(t *testing.T) {
 
 func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
 	if clocktest.Run(t, TestANodeWithAnOldDiskEndsNoWaitForTheOthers) {
+		return
+	}
+	const holder, stale = "host-0-0", "host-1-0"
+	l := newLineage(t, cluster.Shape{Groups: 2})
+	l.start(l.sequencers...)
+	l.meet(holder, stale)
+	l.save()
+	old := l.stop("sequencer-0", stale)
+	l.start(l.sequencers...)
+	l.show(holder)
+	l.stop(holder, "sequencer-0")
+	l.putBack(old)
+	if head, err := l.try(time.Minute); err == nil {
+		t.Errorf("position %d was given out a second time", head.Position)
+	}
+}
+
+func TestNodesWithOldDisksEndNoWaitForHistory(t *testing.T) {
+	if clocktest.Run(t, TestNodesWithOldDisksEndNoWaitForHistory) {
 		return
 	}
 	const holder, history = "host-0-0", "history-0"
@@ -301,25 +320,56 @@ func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
 	l.asksNothing()
 }
 
-// Nothing that the sequencers hear differs from a healthy network in which one group is down, which must go on by itself.
 func TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued(t *testing.T) {
-	known.Bug(t, 96).FailsWith("given out a second time")
 	if clocktest.Run(t, TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued) {
 		return
 	}
-	const holder = "host-0-0"
-	l := newLineage(t, cluster.Shape{Sequencers: 3, Groups: 2, History: 1})
-	l.start(l.sequencers...)
-	l.meet(holder, "host-1-0", "history-0")
-	l.save()
-	rest := append(l.sequencers, "host-1-0", "history-0")
+	l := goBackWithAllBut(t, "host-0-0", "host-0-1")
+	l.mustGiveNoPosition()
+	l.question(protocol.TopicLogEnd)
+	l.start("host-0-0")
+	l.mustBeStopped()
+}
+
+// The group's machines have started without their disks, so nobody is silent.
+func TestALogThatHasGoneBackWithAllButAnEmptyGroupIsNotContinued(t *testing.T) {
+	if clocktest.Run(t, TestALogThatHasGoneBackWithAllButAnEmptyGroupIsNotContinued) {
+		return
+	}
+	l := goBackWithAllBut(t, "host-0-0", "host-0-1")
+	own := l.stop("host-0-0")
+	l.putBack(map[string]vfs.FS{"host-0-0": vfs.NewCrashableMem(), "host-0-1": vfs.NewCrashableMem()})
+	l.mustGiveNoPosition()
+	l.question(protocol.TopicLogEnd)
+	l.putBack(own)
+	l.mustBeStopped()
+}
+
+// Nothing that the sequencers hear differs from a healthy network in which one host is down, which must go on by itself.
+func TestALogThatHasGoneBackWithAllButOneReplicaIsNotContinued(t *testing.T) {
+	known.Bug(t, 96).FailsWith("given out a second time")
+	if clocktest.Run(t, TestALogThatHasGoneBackWithAllButOneReplicaIsNotContinued) {
+		return
+	}
+	goBackWithAllBut(t, "host-0-0").mustGiveNoPosition()
+}
+
+// goBackWithAllBut reboots a network on old disks. Some nodes stay off, the first of which has seen more.
+func goBackWithAllBut(t *testing.T, absent ...string) *lineage {
+	l, all := startWhole(t, 1)
+	rest := slices.DeleteFunc(all, func(name string) bool { return slices.Contains(absent, name) })
 	old := l.stop(rest...)
 	l.start(rest...)
-	l.show(holder)
-	l.stop(holder)
+	l.show(absent[0])
+	l.stop(absent...)
 	l.putBack(old)
+	return l
+}
+
+func (l *lineage) mustGiveNoPosition() {
+	l.t.Helper()
 	if head, err := l.try(time.Minute); err == nil {
-		t.Errorf("position %d was given out a second time", head.Position)
+		l.t.Fatalf("position %d was given out a second time", head.Position)
 	}
 }
 

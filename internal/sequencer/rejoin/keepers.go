@@ -15,7 +15,7 @@ import (
 )
 
 // Once most sequencers' machines have restarted, only the other nodes can tell whether their disks have gone back.
-// So the log then waits until enough keepers have answered: the hosts, relays and history nodes that have followed it. Or else it asks the operator.
+// So the log then waits until keepers of every kind have answered: the hosts, relays and history nodes that have followed it. Or else it asks the operator.
 
 const seekKeepersEvery = time.Second
 
@@ -93,6 +93,8 @@ type kind struct {
 	group entry.Group
 }
 
+func kindOf(m *peers.Member) kind { return kind{m.Role, m.Group} }
+
 // A turnout counts some keepers. Those that are neither silent nor vouchers have lost their disks.
 type turnout struct{ all, vouchers, silent int }
 
@@ -103,40 +105,49 @@ type roll struct {
 	total  turnout
 	kinds  map[kind]turnout
 	silent []*peers.Member
+	blank  []*peers.Member
 }
 
 func callRoll(known []*peers.Member, said map[string]*protocol.Testimony, givenUp map[string]bool, end protocol.Proof) roll {
 	r := roll{kinds: map[kind]turnout{}}
 	for _, m := range known {
-		k := kind{m.Role, m.Group}
-		own := r.kinds[k]
+		own := r.kinds[kindOf(m)]
 		own.all, r.total.all = own.all+1, r.total.all+1
-		if t := said[m.Name]; givenUp[m.Name] || t != nil && !isBlank(t, end) {
+		switch t := said[m.Name]; {
+		case givenUp[m.Name] || t != nil && !isBlank(t, end):
 			own.vouchers, r.total.vouchers = own.vouchers+1, r.total.vouchers+1
-		} else if t == nil {
+		case t == nil:
 			own.silent, r.silent = own.silent+1, append(r.silent, m)
+		default:
+			r.blank = append(r.blank, m)
 		}
-		r.kinds[k] = own
+		r.kinds[kindOf(m)] = own
 	}
 	return r
 }
 
-// vouchesForEnd reports whether the log may go on without the silent keepers.
+// awaited returns the keepers without whose disks the log may not go on, or nil.
 //
-// History must have spoken, and half of all. But one group that is down must stop no other, however small the network,
-// and nor must history or the relays. So one kind may be missing if the rest vouch, and that is enough where there is no history.
-func (r roll) vouchesForEnd() bool {
-	missing := 0
+// Any one kind may be all that has seen the log's end, so each needs a voucher, even if all its nodes have answered from empty disks.
+// And as a voucher's disk may be old too, silent nodes of several kinds are done without only if half of history vouches, and half of all.
+func (r roll) awaited() []*peers.Member {
+	unvouched := slices.DeleteFunc(slices.Concat(r.silent, r.blank), func(m *peers.Member) bool { return r.kinds[kindOf(m)].vouchers > 0 })
+	if len(unvouched) > 0 {
+		return unvouched
+	}
+	incomplete := 0
 	for _, t := range r.kinds {
-		if t.silent > 0 || t.vouchers == 0 {
-			missing++
+		if t.silent > 0 {
+			incomplete++
 		}
 	}
-	onlyOneIsMissing := missing <= 1 && r.total.vouchers > 0
-	return onlyOneIsMissing || r.kinds[kind{role: cluster.History}].halfVouch() && r.total.halfVouch()
+	if incomplete <= 1 || r.kinds[kind{role: cluster.History}].halfVouch() && r.total.halfVouch() {
+		return nil
+	}
+	return r.silent
 }
 
-// isBlank reports whether a node has lost its disk. The second release does not say, but shows it until it has copied a batch.
+// isBlank reports whether a node's disk knows nothing. One that stopped just after a leader had first answered it no longer says so, but has no batch.
 func isBlank(t *protocol.Testimony, end protocol.Proof) bool {
 	return t.Blank || t.Proof.Seq == 0 && end.Position > 0
 }
@@ -146,14 +157,14 @@ func logEndQuestion(end protocol.Proof) node.Question {
 		Topic:   protocol.TopicLogEnd,
 		Unknown: fmt.Sprintf("whether the sequencers' disks have all that was saved, with none put back from a copy. Their log ends at position %d", end.Position),
 		Risk:    "saved transactions are lost, and their positions are given out again",
-		Instead: "start the history nodes, hosts and relays that are down, which know how far the log went",
+		Instead: "start the history nodes, hosts and relays that are down, each with its own disk, which knows how far the log went",
 	}
 }
 
-func waitingForKeepers(silent []*peers.Member) string {
+func waitingForKeepers(awaited []*peers.Member) string {
 	const named = 10
 	return fmt.Sprintf("waiting for %d nodes that keep data, such as %v, in case the sequencers' disks have forgotten what those have seen; "+
-		"if they can't be started, see \"weft confirm\"", len(silent), namesOf(silent[:min(len(silent), named)]))
+		"if they can't be started, or have lost their disks, see \"weft confirm\"", len(awaited), namesOf(awaited[:min(len(awaited), named)]))
 }
 
 // awaitedKeepers returns those that a leader must wait for after a canvass, if any. It runs on the loop.
@@ -169,19 +180,19 @@ func (s *Standstill) awaitedKeepers(answers []Answer, end protocol.Proof) []*pee
 	known, _ := s.notes.keepers()
 	roll := callRoll(known, said, s.givenUp, end)
 	// Nothing tells damage from a torn write at such an end, but the logs of all other voters, or all the keepers.
-	if isCompared := len(voters) > 1 && count(voters, heard) == len(voters); s.log.EndIsInDoubt() && !isCompared {
+	if isCompared := len(voters) > 1 && count(voters, heard) == len(voters); s.log.EndIsInDoubt() && !isCompared && roll.silent != nil {
 		return roll.silent
 	}
-	if count(voters, remembers) > len(voters)/2 || roll.vouchesForEnd() {
+	if count(voters, remembers) > len(voters)/2 {
 		return nil
 	}
-	return roll.silent
+	return roll.awaited()
 }
 
 // WaitsForKeepers says why a leader may not go on after a canvass, or nothing. It asks the operator meanwhile, and runs on the loop.
 func (s *Standstill) WaitsForKeepers(answers []Answer, end protocol.Proof) string {
-	if silent := s.awaitedKeepers(answers, end); silent != nil && !s.Env.Confirmed(logEndQuestion(end)) {
-		return waitingForKeepers(silent)
+	if awaited := s.awaitedKeepers(answers, end); awaited != nil && !s.Env.Confirmed(logEndQuestion(end)) {
+		return waitingForKeepers(awaited)
 	}
 	return ""
 }

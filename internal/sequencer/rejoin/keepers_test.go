@@ -17,14 +17,16 @@ func TestOnlyKeepersThatHaveTheirDisksVouchForTheLog(t *testing.T) {
 		'w': {Proof: end},                                                     // whole
 		'l': {Proof: protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 5}}, // it lost power long before the sequencers did
 		'e': {Proof: end, Blank: true},                                        // empty
-		'b': {Proof: protocol.Proof{Log: 7}},                                  // empty, under an earlier release
+		'b': {Proof: protocol.Proof{Log: 7}},                                  // empty, and stopped just after a leader had answered it
 	} // the others are silent, and g is given up. Each word is a group, or after an H the history nodes
 	for kinds, waits := range map[string]bool{
-		"w -": false, "l -": false, "e -": true, "b -": true, "- -": true, "-": true,
-		"e e": false, "e b": false, "e g": false, "wee ---": false, "eee ---": true, "w e - -": true,
-		"ll- ll-": true, "w w e -": true, // as history does not vouch
-		"ll- ll- Hw": false, "w w e - Hw": false,
-		"www --- Hwww": false, "www www Hww-": false, "www www H-": false, "www --- Hww-": false,
+		"w w": false, "w- w": false, "l- w": false, "we w": false, "w g": false, "www www Hww-": false,
+		"w -": true, "l -": true, "e -": true, "b -": true, "- -": true, "-": true,
+		"e e": true, "e b": true, "e g": true, "w ee": true, "w w He": true, // though nobody is silent
+		"wee ---": true, "eee ---": true, "w e - -": true, "w w e -": true, "w w e - Hw": true, "w e- Hw": true,
+		"ll- ll-": true, "w-- w-- Hw--": true, "w-- w-- w-- Hw": true, // as too few of history, or of all, vouch
+		"ll- ll- Hw": false, "ww- ww- Hww-": false,
+		"www --- Hwww": true, "www www H-": true, "www --- Hww-": true,
 		"www ww- H-": true, "www --- He": true, "www www --- Hw--": true, "--- --- Hwww": true,
 	} {
 		var known []*peers.Member
@@ -41,7 +43,7 @@ func TestOnlyKeepersThatHaveTheirDisksVouchForTheLog(t *testing.T) {
 				said[n.Name], givenUp[n.Name] = answers[disk], disk == 'g'
 			}
 		}
-		if roll := callRoll(known, said, givenUp, end); (roll.silent != nil && !roll.vouchesForEnd()) != waits {
+		if roll := callRoll(known, said, givenUp, end); (roll.awaited() != nil) != waits {
 			t.Errorf("with %q, of which %v are silent, it waits: %t", kinds, namesOf(roll.silent), !waits)
 		}
 	}
