@@ -147,9 +147,11 @@ func (r roll) awaited() []*peers.Member {
 	return r.silent
 }
 
-// isBlank reports whether a node's disk knows nothing. One that stopped just after a leader had first answered it no longer says so, but has no batch.
+// isBlank reports whether a node knows nothing of how far the log went.
 func isBlank(t *protocol.Testimony, end protocol.Proof) bool {
-	return t.Blank || t.Proof.Seq == 0 && end.Position > 0
+	hasNoBatch := t.Proof.Seq == 0 && end.Position > 0                                       // it may have stopped just after a leader had first answered it
+	machineRemembers := t.RecalledMs != 0 && t.Recalled.Log == end.Log && t.Recalled.Seq > 0 // it has kept running since the log was open
+	return (t.Blank || hasNoBatch) && !machineRemembers
 }
 
 func logEndQuestion(end protocol.Proof) node.Question {

@@ -18,9 +18,11 @@ func TestOnlyKeepersThatHaveTheirDisksVouchForTheLog(t *testing.T) {
 		'l': {Proof: protocol.Proof{Log: 7, Seq: 10, Block: 10, Position: 5}}, // it lost power long before the sequencers did
 		'e': {Proof: end, Blank: true},                                        // empty
 		'b': {Proof: protocol.Proof{Log: 7}},                                  // empty, and stopped just after a leader had answered it
+		'm': {Proof: end, Blank: true, Recalled: end, RecalledMs: 1},          // empty, on a machine that has kept running
+		'c': {Proof: end, Blank: true, Recalled: end},                         // empty, and its machine remembers only what it has copied since
 	} // the others are silent, and g is given up. Each word is a group, or after an H the history nodes
 	for kinds, waits := range map[string]bool{
-		"w w": false, "w- w": false, "l- w": false, "we w": false, "w g": false, "www www Hww-": false,
+		"w m": false, "w c": true, "w w": false, "w- w": false, "l- w": false, "we w": false, "w g": false, "www www Hww-": false,
 		"w -": true, "l -": true, "e -": true, "b -": true, "- -": true, "-": true,
 		"e e": true, "e b": true, "e g": true, "w ee": true, "w w He": true, // though nobody is silent
 		"wee ---": true, "eee ---": true, "w e - -": true, "w w e -": true, "w w e - Hw": true, "w e- Hw": true,
