@@ -248,6 +248,7 @@ func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
 	seen := l.show(host)
 	l.stop(host, "gateway-0")
 	l.putBack(l.stop(l.sequencers...))
+	l.answer(protocol.TopicLogEnd)
 	l.until("the batch is pruned", func() bool {
 		_, err := protocol.Block.Call(t.Context(), l.operator.Leader().Peer, &protocol.BlockRequest{Number: seen + 2*entry.BlocksPerSecond})
 		return rpc.CodeOf(err) == rpc.Pruned
@@ -255,6 +256,7 @@ func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
 	l.stop("history-0")
 	l.putBack(l.stop(l.sequencers...))
 	l.start(host, "gateway-0")
+	l.answer(protocol.TopicLogEnd)
 	l.show(host)
 	l.says("", "sequencer-0", "gateway-0", host)
 }

@@ -14,14 +14,12 @@ import (
 )
 
 // withKeepersMemo runs a sequencer and one other node, whose machine never restarts.
-// A third is down, so that the log waits for that node however slowly it starts.
 func withKeepersMemo(t *testing.T, keeper string) *lineage {
-	l := newLineage(t, cluster.Shape{Groups: 2, Relays: 1, History: 1})
+	l := newLineage(t, cluster.Shape{Relays: 1, History: 1})
 	l.File.RetentionSeconds = 4 // so that history seals soon
 	l.Memos = true
 	l.start(l.sequencers...)
-	l.meet(keeper, "host-1-0")
-	l.stop("host-1-0")
+	l.meet(keeper)
 	if _, err := os.Stat(l.memoPath("sequencer-0")); err != nil {
 		t.Skipf("this machine has no place for a memo: %v", err)
 	}

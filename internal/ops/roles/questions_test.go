@@ -280,7 +280,7 @@ func TestALogWithoutAWatermarkNeedsAnotherLogOrEveryNodeThatKeepsData(t *testing
 	for _, sequencers := range []int{1, 3} {
 		t.Run(fmt.Sprint(sequencers), func(t *testing.T) {
 			const absent = "host-0-0"
-			l, keepers := newLineage(t, cluster.Shape{Sequencers: sequencers, Groups: 2, History: 1}), []string{absent, "host-1-0", "history-0"}
+			l, keepers := newLineage(t, cluster.Shape{Sequencers: sequencers, Replicas: 2, History: 1}), []string{absent, "host-0-1", "history-0"}
 			l.start(l.sequencers...)
 			l.meet(keepers...)
 			l.stop(absent)

@@ -84,7 +84,7 @@ func TestAnEarlierReleasesDiskWaitsForMostListedNodes(t *testing.T) {
 		return
 	}
 	const name = "sequencer-0"
-	l := newLineage(t, cluster.Shape{Groups: 2})
+	l := newLineage(t, cluster.Shape{Replicas: 2})
 	l.store(name)
 	l.meet("host-0-0")
 	l.stop("host-0-0")
@@ -288,6 +288,7 @@ func TestANodeWithAnOldDiskEndsNoWaitForTheOthers(t *testing.T) {
 	l.save()
 	old := l.stop("sequencer-0", stale)
 	l.start(l.sequencers...)
+	l.answer(protocol.TopicLogEnd)
 	l.show(holder)
 	l.stop(holder, "sequencer-0")
 	l.putBack(old)
@@ -308,6 +309,7 @@ func TestNodesWithOldDisksEndNoWaitForHistory(t *testing.T) {
 	l.save()
 	old := l.stop(slices.Concat(l.sequencers, stale)...)
 	l.start(l.sequencers...)
+	l.answer(protocol.TopicLogEnd)
 	l.show(history)
 	l.stop(append(l.sequencers, holder, history)...)
 	l.putBack(old)
