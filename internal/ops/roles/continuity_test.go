@@ -244,7 +244,8 @@ func TestAHostReturnsLateWhileHistoryIsDown(t *testing.T) {
 	const host = "host-0-0"
 	l := newLineage(t, cluster.Shape{History: 1})
 	l.File.RetentionSeconds = 2
-	l.start("sequencer-0", "history-0", "gateway-0", host)
+	l.start("sequencer-0", "gateway-0")
+	l.meet("history-0", host)
 	seen := l.show(host)
 	l.stop(host, "gateway-0")
 	l.putBack(l.stop(l.sequencers...))
