@@ -82,6 +82,8 @@ type site struct {
 	extra  int // the sum of its hosts' Layout.extra
 	firsts int // nodes that are the first of their set
 
+	isAvoided bool
+
 	disk    protocol.Disk // less what the plan has put on it
 	leaving uint64        // the bytes of the hosts that the plan has taken off it
 }
@@ -117,6 +119,13 @@ func (l *Layout) Weigh(busy []protocol.BusyGroup) {
 				m.site.extra += l.extra[set]
 			}
 		}
+	}
+}
+
+// Avoid has Choose take some machines, by name, only if no other will do.
+func (l *Layout) Avoid(names []string) {
+	for _, s := range l.sites {
+		s.isAvoided = slices.Contains(names, s.Name)
 	}
 }
 
@@ -169,7 +178,7 @@ func (l *Layout) Choose(n cluster.Node) (_ cluster.Machine, found bool) {
 		if !l.admits(s, n) || !l.fits(s, n) {
 			continue
 		}
-		if cost := l.cost(s, n); best == nil || slices.Compare(cost, bestCost) < 0 {
+		if cost := slices.Insert(l.cost(s, n), 0, map[bool]float64{true: 1}[s.isAvoided]); best == nil || slices.Compare(cost, bestCost) < 0 {
 			best, bestCost = s, cost
 		}
 	}
@@ -179,10 +188,10 @@ func (l *Layout) Choose(n cluster.Node) (_ cluster.Machine, found bool) {
 	return best.Machine, true
 }
 
-// Admits reports whether Choose could give the node to a machine, if that had room.
+// Admits reports whether Choose could give the node to a machine.
 func (l *Layout) Admits(m cluster.Machine, n cluster.Node) bool {
 	s := l.byAddress[cluster.CanonicalMachine(m.Address)]
-	return s != nil && l.admits(s, n)
+	return s != nil && l.admits(s, n) && l.fits(s, n)
 }
 
 func (l *Layout) admits(s *site, n cluster.Node) bool {

@@ -26,7 +26,11 @@ func (r *Round) explain() {
 		note(`Healing waits, because %s. If a machine is gone for good, run "weft machine drain"`, r.silence.Hold)
 	}
 	for _, repair := range fleet.Repairs {
-		note("%s is being replaced by %s, because %s", repair.Old, repair.New, repair.Why)
+		var waits string
+		if r.waits[repair.New] != "" {
+			waits = ". The healer waits for " + r.waits[repair.New]
+		}
+		note("%s is being replaced by %s, because %s%s", repair.Old, repair.New, repair.Why, waits)
 	}
 	var obstacles []string
 	stuck := map[string][]string{}

@@ -7,8 +7,10 @@
 //
 // All that must be remembered is in the roster, so any node may die at any step. A Healer itself keeps only timers.
 //
+// Once faults stop, every set that has a copy left reaches its size in bounded time: a new node has one deadline, which only progress extends.
+//
 // It never:
-//   - removes a node unless another of its set has just said that it is ready;
+//   - removes an old node unless its replacement has just said that it is ready, or a new host unless another can be copied;
 //   - leaves a set with fewer nodes than before, or gives it more than one extra;
 //   - touches a sequencer, a history node or an archive host, since what those keep can't always be made anew;
 //   - replaces a node that is ready, or does anything during a Hold, unless the operator has ordered that;
@@ -36,10 +38,9 @@ const (
 	lookAhead = 2 * atOnce
 	// A node that can't be replaced now is passed over for so long, and the others get their turn.
 	retryAfter = 5 * time.Second
-	// startPatience is how long a new node may fail to answer on a machine that is alive. That machine is then passed over for shunTime.
-	startPatience = 2 * time.Minute
-	shunTime      = 30 * time.Minute
-	// A copy that takes longer than copyPatience, as on a full disk, goes on. But it no longer holds other copies up, and its machine is passed over.
+	// A machine on which a node has failed is, for shunTime, given one only if no other can take it.
+	shunTime = 30 * time.Minute
+	// A copy that takes longer than copyPatience goes on while it makes progress. But it no longer holds other copies up, and its machine is passed over.
 	copyPatience = 30 * time.Minute
 	// stopPatience outlasts a gateway's drain.
 	stopPatience = 2 * time.Minute
@@ -66,6 +67,8 @@ type Healer struct {
 	postponed map[string]postponement  // by node
 	shunned   map[string]time.Duration // until when, by machine
 	awaited   map[event]time.Duration  // since when
+	trials    map[string]trial         // by new node
+	failures  map[string]int           // by old node: its replacements that have been given up
 
 	unreadySince map[string]time.Duration // by node: see NoteUnready
 	failing      map[string]bool          // those of them whose time is up
@@ -75,22 +78,24 @@ type Healer struct {
 type event struct{ node, what string }
 
 type postponement struct {
-	until time.Duration
-	why   string
+	since, until time.Duration
+	why          string
 }
 
 // New returns a healer that has no timer running.
 func New() *Healer {
-	return &Healer{postponed: map[string]postponement{}, shunned: map[string]time.Duration{}}
+	return &Healer{postponed: map[string]postponement{}, shunned: map[string]time.Duration{}, failures: map[string]int{}}
 }
 
 // A Decision is one change of the roster.
 type Decision struct {
 	Add    []cluster.Node
 	Remove []string
-	Fleet  *protocol.Fleet
-	Deeds  []string // the change in words. If there are none, there is no change
-	Notes  []string // what the healer is doing or waiting for, for the operator
+	// Uncovered has those of Remove that are new nodes, beside which no other of their set is ready.
+	Uncovered []string
+	Fleet     *protocol.Fleet
+	Deeds     []string // the change in words. If there are none, there is no change
+	Notes     []string // what the healer is doing or waiting for, for the operator
 }
 
 // A Round is one look at the network.
@@ -111,7 +116,11 @@ type Round struct {
 	answers  map[string]Condition
 	disks    map[string]protocol.Disk
 	stores   map[entry.Group]uint64
-	earlier  map[event]time.Duration // the last round's awaited
+	strides  map[string]Stride
+	waits    map[string]string // by new node: what its repair waits for
+
+	earlier       map[event]time.Duration // the last round's awaited
+	earlierTrials map[string]trial
 }
 
 // A wish is a node that should be replaced.
@@ -173,9 +182,11 @@ func (r *Round) findWishes() {
 	}
 	r.wishForFailing()
 	slices.SortStableFunc(r.wishes, func(a, b wish) int { return cmp.Compare(copies[layout.SetOf(a.Node)], copies[layout.SetOf(b.Node)]) })
-	maps.DeleteFunc(r.postponed, func(name string, _ postponement) bool {
+	isSettled := func(name string) bool {
 		return !slices.ContainsFunc(r.wishes, func(w wish) bool { return w.Name == name })
-	})
+	}
+	maps.DeleteFunc(r.postponed, func(name string, _ postponement) bool { return isSettled(name) })
+	maps.DeleteFunc(r.failures, func(name string, _ int) bool { return isSettled(name) })
 }
 
 func (r *Round) chooseQuestions() {
@@ -208,9 +219,13 @@ func (r *Round) Measure(disks map[string]protocol.Disk, stores map[entry.Group]u
 	r.disks, r.stores = disks, stores
 }
 
+// Follow takes how far the nodes in Ask have got, before Decide.
+func (r *Round) Follow(strides map[string]Stride) { r.strides = strides }
+
 // Decide ends the round.
 func (r *Round) Decide(answers map[string]Condition) *Decision {
 	r.answers, r.earlier, r.awaited = answers, r.awaited, map[event]time.Duration{}
+	r.earlierTrials, r.trials, r.waits = r.trials, map[string]trial{}, map[string]string{}
 	if fleet := r.decision.Fleet; !fleet.Paused {
 		fleet.Repairs = nil
 		for _, repair := range r.roster.Fleet.Repairs {
@@ -240,19 +255,11 @@ func (r *Round) isCovered(n cluster.Node) bool {
 
 // hasSource reports whether a new host could copy from some node of the set.
 func (r *Round) hasSource(n cluster.Node) bool {
-	return slices.ContainsFunc(r.sets[layout.SetOf(n)], func(other cluster.Node) bool { return r.answers[other.Name] == Ready || r.answers[other.Name] == Full })
+	return slices.ContainsFunc(r.sets[layout.SetOf(n)], r.isSource)
 }
 
-// remove is the only way by which a node leaves. It reports whether the node does.
-// The leader's check of each removal may take a second, so a decision with too many would time out in every round.
-func (r *Round) remove(n cluster.Node, why string) bool {
-	if !r.isCovered(n) || len(r.decision.Remove) == atOnce {
-		return false
-	}
-	r.decision.Remove = append(r.decision.Remove, n.Name)
-	r.noteLeftover(n)
-	r.did("remove %s, because %s", n.Name, why)
-	return true
+func (r *Round) isSource(n cluster.Node) bool {
+	return r.answers[n.Name] == Ready || r.answers[n.Name] == Full
 }
 
 // hasWaited reports whether each round, for so long, has called it with this event.
@@ -263,50 +270,6 @@ func (r *Round) hasWaited(e event, patience time.Duration) bool {
 	}
 	r.awaited[e] = since
 	return r.now-since >= patience
-}
-
-// advance takes a repair a step further if it can.
-func (r *Round) advance(repair *protocol.Repair) (ended bool) {
-	old, heir := r.nodes[repair.Old], r.nodes[repair.New]
-	target := r.machineOf(heir)
-	switch {
-	case old.Name == "" || heir.Name == "":
-		r.did("end the replacement of %s by %s, because the operator has removed one of them", repair.Old, repair.New)
-		return true
-	case repair.Stopping && r.answers[heir.Name] != Ready:
-		repair.Stopping = false
-		r.did("start %s again, because %s is no longer ready", repair.Old, repair.New)
-		return false
-	case !repair.Ordered && r.silence.Hold != "":
-		return false
-	case !repair.Ordered && !r.machineOf(old).Draining && r.answers[old.Name] == Ready:
-		return r.remove(heir, old.Name+" is back")
-	case r.answers[heir.Name] == Ready:
-		return r.awaitStop(repair) && r.remove(old, heir.Name+" is ready in its place")
-	case target.Draining:
-		return r.remove(heir, target.Address+" is being drained")
-	case r.answers[heir.Name] != Absent:
-		return false
-	case r.isDead(target):
-		return r.remove(heir, target.Address+" is dead")
-	case !r.isSilent(target) && r.hasWaited(event{heir.Name, "start"}, startPatience):
-		r.shunned[target.Name] = r.now + shunTime
-		return r.remove(heir, "it does not start")
-	}
-	return false
-}
-
-// awaitStop lets a gateway answer the calls that it has before it is removed. It reports whether the old node may go.
-func (r *Round) awaitStop(repair *protocol.Repair) bool {
-	old := r.nodes[repair.Old]
-	if old.Role != cluster.Gateway || r.answers[old.Name] == Absent {
-		return true
-	}
-	if !repair.Stopping {
-		repair.Stopping = true
-		r.did("stop %s, because %s is ready in its place", repair.Old, repair.New)
-	}
-	return r.hasWaited(event{old.Name, "stop"}, stopPatience)
 }
 
 func (r *Round) dropTransfer(node, why string) {
@@ -331,8 +294,8 @@ func (r *Round) beginRepairs() {
 			copyingOn[target.Name]++
 		}
 	}
-	avoided := slices.AppendSeq(slices.Clone(r.silence.Silent), maps.Keys(r.shunned))
-	plan := layout.New(fleet.Usable(avoided), r.roster.Nodes, r.roster.Retired, layout.PortsOf(r.roster.Nodes))
+	plan := layout.New(fleet.Usable(r.silence.Silent), r.roster.Nodes, r.roster.Retired, layout.PortsOf(r.roster.Nodes))
+	plan.Avoid(slices.Collect(maps.Keys(r.shunned)))
 	plan.Weigh(fleet.Busy)
 	plan.Measure(r.disks, r.stores)
 	for _, repair := range fleet.Repairs {
@@ -342,9 +305,10 @@ func (r *Round) beginRepairs() {
 	}
 	for _, w := range r.asked {
 		m, obstacle := r.findMachine(plan, w)
+		since := r.postponedSince(w.Name)
 		if delete(r.postponed, w.Name); obstacle != "" {
 			// The more there are, the longer each waits, so that all get their retries.
-			r.postponed[w.Name] = postponement{r.now + retryAfter*time.Duration(1+len(r.postponed)/lookAhead), obstacle}
+			r.postponed[w.Name] = postponement{since, r.now + retryAfter*time.Duration(1+len(r.postponed)/lookAhead), obstacle}
 		}
 		if obstacle != "" || copying >= atOnce || copyingOn[m.Name] >= atOnceOnMachine {
 			continue
@@ -359,6 +323,13 @@ func (r *Round) beginRepairs() {
 		r.decision.Add, fleet.Repairs = append(r.decision.Add, heir), append(fleet.Repairs, protocol.Repair{Old: w.Name, New: heir.Name, Why: w.why, Ordered: w.ordered})
 		r.did("add %s at %s to replace %s, because %s", heir.Name, heir.Addr, w.Name, w.why)
 	}
+}
+
+func (r *Round) postponedSince(node string) time.Duration {
+	if p, is := r.postponed[node]; is {
+		return p.since
+	}
+	return r.now
 }
 
 // findMachine returns where a node's replacement is to run, or else why it can't have one now.
@@ -379,7 +350,8 @@ func (r *Round) findMachine(plan *layout.Layout, w wish) (_ cluster.Machine, obs
 	to := r.machines[cluster.CanonicalMachine(w.to)]
 	if !plan.Admits(to.Machine, w.Node) {
 		obstacle = w.to + " can't take it"
-		if mayPass := r.isSilent(to) && !r.isDead(to) && !to.Draining; !mayPass {
+		patience, _ := Patience(r.roster.Fleet, true, nil) // no machine counts as dead during a hold
+		if mayPass := r.isSilent(to) && !r.isDead(to) && !to.Draining && r.now-r.postponedSince(w.Name) < patience; !mayPass {
 			r.dropTransfer(w.Name, obstacle)
 		}
 	}

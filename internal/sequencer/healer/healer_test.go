@@ -175,7 +175,9 @@ func TestManyCopiesThatEndAtOnceAreTakenUpAFewAtATime(t *testing.T) {
 	w := newWorld(t, 1, 21, 90)
 	for w.off["a1"] = true; len(w.roster.Fleet.Repairs) <= atOnce; w.tick() {
 		for _, repair := range w.roster.Fleet.Repairs {
-			w.lacks[repair.New] = endless
+			if w.lacks[repair.New] < endless/2 { // from there it makes progress, and so is not given up
+				w.lacks[repair.New] = endless
+			}
 		}
 		w.now += copyPatience / 4
 	}

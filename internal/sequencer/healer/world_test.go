@@ -35,16 +35,33 @@ type world struct {
 	broken    map[string]bool      // no new node starts there
 	lacks     map[string]int       // by node: ticks of copying
 	ailing    map[string]Condition // by node: what it answers, whatever else is so
+	stalls    map[string]stall     // by machine's address: what befalls the copies there
+	stuck     map[string]stall     // by node. It lasts when the machine is well again
 	dropsNext bool                 // the next decision is not saved
 
 	deeds, notes []string
 }
 
+// A stall keeps a new node, which answers, from ever being ready.
+type stall uint8
+
+const (
+	hangs stall = iota + 1
+	fillsDisk
+	beginsAgain // its copy gets to nine tenths, over and over
+	trails      // it follows the log, but never gains on it
+)
+
 // newWorld has the machines a1, b1, c1, a2 and so on, each in the zone of its letter.
 func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
+	return newWorldOf(t, seed, machines, cluster.Shape{Relays: 2, Gateways: 2, Groups: groups})
+}
+
+func newWorldOf(t testing.TB, seed uint64, machines int, shape cluster.Shape) *world {
 	w := &world{
 		TB: t, r: rand.New(rand.NewPCG(seed, 0)), healer: New(), sizes: map[layout.Set]int{}, watches: []*Watch{{}, {}, {}},
 		off: map[string]bool{}, noAgent: map[string]bool{}, unseen: map[string]bool{}, broken: map[string]bool{}, lacks: map[string]int{},
+		stalls: map[string]stall{}, stuck: map[string]stall{},
 	}
 	var file cluster.File
 	for i := range machines {
@@ -56,7 +73,7 @@ func newWorld(t testing.TB, seed uint64, machines, groups int) *world {
 		file.Machines = append(file.Machines, m)
 	}
 	plan := layout.New(file.Machines, nil, nil, layout.Ports{Base: 7100, RPC: 8545})
-	shape := cluster.Shape{Sequencers: 3, Relays: 2, Gateways: 2, Lanes: 1, Groups: groups, Replicas: 3, History: 2}
+	shape.Sequencers, shape.Lanes, shape.Replicas, shape.History = 3, 1, 3, 2
 	for _, n := range append(shape.Nodes(), cluster.Node{Name: "archive-0-0", Role: cluster.Host, Archive: true}) {
 		n, err := plan.Place(n)
 		if err != nil {
@@ -116,6 +133,22 @@ func (w *world) isCovered(n cluster.Node) bool {
 	})
 }
 
+func (w *world) stride(n cluster.Node) Stride {
+	s := Stride{Behind: uint64(w.lacks[n.Name]), LacksRoom: w.stuck[n.Name] == fillsDisk}
+	switch phase := uint64(w.now/TickEvery) % 10; w.stuck[n.Name] {
+	case beginsAgain:
+		s.Copied = float64(phase) / 10
+	case trails:
+		s.Behind += phase
+	}
+	return s
+}
+
+// hasSource reports whether another host of the group has a store that can be copied.
+func (w *world) hasSource(n cluster.Node) bool {
+	return w.isCovered(n) || slices.ContainsFunc(w.hostsOf(n.Group), func(other cluster.Node) bool { return other != n && w.condition(other) == Full })
+}
+
 func (w *world) run(d time.Duration) {
 	for range d / TickEvery {
 		w.tick()
@@ -125,7 +158,10 @@ func (w *world) run(d time.Duration) {
 func (w *world) tick() {
 	w.now += TickEvery
 	for _, n := range w.roster.Nodes {
-		if w.lacks[n.Name] > 0 && w.condition(n) == Starting && (n.Role != cluster.Host || w.isCovered(n)) {
+		if stall := w.stalls[n.Machine()]; stall != 0 && w.lacks[n.Name] > 0 {
+			w.stuck[n.Name] = stall
+		}
+		if w.lacks[n.Name] > 0 && w.stuck[n.Name] == 0 && w.condition(n) == Starting && (n.Role != cluster.Host || w.hasSource(n)) {
 			w.lacks[n.Name]--
 		}
 	}
@@ -148,14 +184,16 @@ func (w *world) tick() {
 		return
 	}
 	round, answers := w.healer.Begin(w.now, &w.roster, Agree(views[0], views[1:], len(views))), map[string]Condition{}
+	strides := map[string]Stride{}
 	for _, name := range round.Ask {
 		if n := round.nodes[name]; !w.unseen[n.Machine()] {
-			answers[name] = w.condition(n)
+			answers[name], strides[name] = w.condition(n), w.stride(n)
 		}
 	}
 	if len(round.Ask) > 4*(lookAhead+len(w.roster.Fleet.Repairs)) {
 		w.Fatalf("a round asks %d nodes", len(round.Ask))
 	}
+	round.Follow(strides)
 	d := round.Decide(answers)
 	if w.notes = d.Notes; len(d.Deeds) > 0 && w.dropsNext {
 		w.dropsNext = false
@@ -170,7 +208,9 @@ func (w *world) enact(d *Decision) {
 	w.demand(len(d.Remove) <= atOnce, "the leader would have no time to check the removal of %v", d.Remove)
 	for _, name := range d.Remove {
 		n := w.nodes(func(n cluster.Node) bool { return n.Name == name })[0]
-		w.demand(Replaces(n) && w.isCovered(n), "%s is removed, and nothing stands in for it", name)
+		isNew := slices.ContainsFunc(w.roster.Fleet.Repairs, func(r protocol.Repair) bool { return r.New == name })
+		isSpare := isNew && (n.Role != cluster.Host || w.hasSource(n)) && slices.Contains(d.Uncovered, name)
+		w.demand(Replaces(n) && (w.isCovered(n) || isSpare), "%s is removed, and nothing stands in for it", name)
 		w.roster.Nodes, w.roster.Retired = w.nodes(func(other cluster.Node) bool { return other != n }), append(w.roster.Retired, name)
 	}
 	for _, n := range d.Add {

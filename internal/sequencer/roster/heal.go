@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
@@ -67,6 +68,7 @@ func (e *Editor) healOnce(h *healer.Healer) (notes []string, _ error) {
 	round := h.Begin(raftloop.Uptime(), &seen.roster, e.agreeOnSilence())
 	replies := e.askHealth(round.Ask)
 	round.Measure(e.machines.read().Disks, health.StoreSizes(seen.roster.Nodes, replies))
+	round.Follow(stridesOf(seen, replies))
 	decision := round.Decide(conditionsOf(replies))
 	if len(decision.Deeds) > 0 {
 		_, err = InTurn(e, func(ctx context.Context, d *healer.Decision) (*protocol.None, error) {
@@ -93,6 +95,16 @@ func (e *Editor) askHealth(names []string) map[string]*protocol.HealthReply {
 		}
 	}
 	return health.AskAll(members, protocol.Health, &protocol.None{})
+}
+
+func stridesOf(seen *View, replies map[string]*protocol.HealthReply) map[string]healer.Stride {
+	strides := map[string]healer.Stride{}
+	for _, n := range seen.roster.Nodes {
+		if reply := replies[n.Name]; reply != nil {
+			strides[n.Name] = healer.StrideOf(n, reply, seen.Head)
+		}
+	}
+	return strides
 }
 
 func conditionsOf(replies map[string]*protocol.HealthReply) map[string]healer.Condition {
@@ -123,7 +135,7 @@ func (e *Editor) enact(ctx context.Context, seen *View, d *healer.Decision) erro
 	}
 	next, requests := now.roster, []*protocol.ChangeRequest{{Add: d.Add}}
 	for _, name := range d.Remove {
-		requests = append(requests, &protocol.ChangeRequest{Remove: name})
+		requests = append(requests, &protocol.ChangeRequest{Remove: name, Force: slices.Contains(d.Uncovered, name)})
 	}
 	for _, request := range requests {
 		c, err := plan(e.Env.Cluster, next, request)
