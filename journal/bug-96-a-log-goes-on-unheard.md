@@ -120,3 +120,31 @@ It now has three, and history is among the absent. `TestAPowerLossOfUnderAnHourN
 
 **What no rule can reach.** If history's disks have gone back too, and only one group or only history is absent, all in reach is a healthy network with that one fault, which must go on by itself.
 `TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued` is expected to fail, and `TestALogThatHasGoneBackUnheardStopsOnceANodeThatKnowsReturns` has what is kept.
+
+## A voucher of every kind
+A model that reviewed the known bugs noted that the README understated this one: with half of history, the log opened though half of all nodes were silent, whole groups among them.
+The arguments above all rest on "a loss of power with one group missing must need no person". That demand is now given up: one command is cheaper than a position that is given twice.
+
+**Fix** (`roll.awaited`). Each group, history and the relays must have a voucher, or the leader asks. That holds too if all nodes of a kind have answered from empty disks, as when machines boot without their mounts.
+
+| Rule | |
+|---|---|
+| A voucher of every kind, and nothing else | Weaker than before where one node of three answers in each kind |
+| Half of each kind | Weaker than before with no history, and asks when one group has a single host back |
+| Every node | With 1,200 hosts one is always down, so every loss of power would ask, and the answer would become a habit |
+| A voucher of every kind, and the earlier rule too | **Chosen:** it asks wherever the last release did |
+
+Our first version also asked if the only relay was wiped on a machine that had kept running, which the random faults of `lab/promises` can do. That machine's memo knows as much as the disk did, so such a node now vouches.
+
+The clause of `isBlank` for a node with no batch was written for the second release, whose programs can no longer answer. It stays, since a present node that stops just after a leader's first answer looks the same.
+
+**Cost.** After most sequencers' machines have restarted, the whole network waits for a person while one group, all of history or all relays are off or empty. That bends P5 for this one case.
+Containers without a shared `/dev/shm` pay it at each restart of most sequencers. Nothing changes while most sequencers' machines keep running, and nothing on a transaction's path.
+
+**Tests.** `TestANodeWithAnOldDiskEndsNoWaitForTheOthers` has its first case back, and its later one is `TestNodesWithOldDisksEndNoWaitForHistory`. `TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued` has lost its mark, and has a twin for an empty group.
+The four cases that left `TestAPowerLossOfUnderAnHourNeedsNoPerson` are in `TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing`, which demands the question, the true time after one answer, and no person once one node of the kind is back.
+Likewise the group that stays off went from `blackouts` to `doubtful-blackouts`. Tests that restarted without a kind only in passing now answer, or keep a second replica up.
+Whether a node is known yet is a race in its first second. So those tests were also run with the sequencers looking every 30 ms.
+
+**What is left.** Records are still given out again if the node that vouches for each kind is old or behind too, and all that know better are silent: a replica, or a gateway, for which no log waits.
+`TestALogThatHasGoneBackWithAllButOneReplicaIsNotContinued` is expected to fail. And a sequencer's disk from before a kind first ran does not wait for that kind.

@@ -573,6 +573,12 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
 | [637](bug-637-a-page-of-the-stream-never-ended.md) | The stream stopped for every reader who resumed before a batch that deploys contracts and calls them | fixed |
 | [638](bug-638-a-repeated-deletion-answered-404.md) | On a store that answers 404 to a repeated deletion, proofs stopped | fixed |
+| [632](bug-632-a-stuck-replacement-blocked-its-set.md) | A replacement that never got ready kept its group at one copy | fixed |
+| [633](bug-633-the-only-gateway-was-never-healed.md) | The only gateway was never healed if its replacement failed too | fixed |
+| [634](bug-634-a-drain-waited-for-a-silent-zone.md) | A drain never ended if a zone fell silent during a healing | fixed |
+| [635](bug-635-a-drain-waited-for-a-dead-heir.md) | A drain waited for a dead replacement, and then left an extra sequencer | fixed |
+| [636](bug-636-a-machine-forgot-who-it-was.md) | A joined machine took no orders once it had another machine's cluster file | fixed |
+| [660](bug-660-a-machine-lost-the-sequencers.md) | A machine that was away while every sequencer was replaced stayed silent | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |

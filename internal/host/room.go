@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,7 +18,7 @@ func (h *host) keepReserve(ctx context.Context) {
 		}
 		return 0
 	})
-	h.reserve.Run(ctx, h.storeBytes, h.othersLackRoom)
+	h.reserve.Run(ctx, h.storeBytes, h.lackRoom)
 }
 
 func (h *host) storeBytes() uint64 {
@@ -27,11 +28,28 @@ func (h *host) storeBytes() uint64 {
 	return 0
 }
 
-func (h *host) othersLackRoom(ctx context.Context) (lacks []bool) {
+// lackRoom is for a host that lacks room itself.
+func (h *host) lackRoom(ctx context.Context) []bool {
+	own := &protocol.StockReply{LacksRoom: true}
+	if r := h.replica.Load(); r != nil {
+		own.Stored = r.position()
+	}
+	stocks := []*protocol.StockReply{own}
 	for _, stock := range askAll(ctx, h.env.Network.Others(h.env.Network.Hosts(h.env.Self.Group)), func(ctx context.Context, m *peers.Member) (*protocol.StockReply, error) {
 		return protocol.Stock.Call(ctx, m.Peer, &protocol.StockRequest{})
 	}) {
-		lacks = append(lacks, stock.LacksRoom)
+		stocks = append(stocks, stock)
+	}
+	return votesOf(stocks)
+}
+
+// votesOf leaves out a new host that has yet to get the group's state. That its copy does not fit is no reason to stop the others.
+func votesOf(stocks []*protocol.StockReply) (lacks []bool) {
+	hasState := slices.ContainsFunc(stocks, func(s *protocol.StockReply) bool { return s.Stored > 0 })
+	for _, stock := range stocks {
+		if stock.Stored > 0 || !hasState {
+			lacks = append(lacks, stock.LacksRoom)
+		}
 	}
 	return lacks
 }

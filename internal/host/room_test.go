@@ -91,3 +91,27 @@ func TestAGroupWhoseDisksAreFullGivesACopy(t *testing.T) {
 	expectCounted(r, third, "snapshots_copied")
 	r.Check()
 }
+
+func TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull(t *testing.T) {
+	if clocktest.Run(t, TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull) {
+		return
+	}
+	r := hosttest.New(t, 2, 4)
+	r.Stop(second)
+	r.Stop(third)
+	r.Run(200)
+	r.Outlast()
+	r.Rest()
+	disk := &measuredDisk{FS: vfs.NewMem()}
+	disk.leave(withinFloor)
+	r.SetFS(third, disk)
+	r.StartHost(third)
+	time.Sleep(7 * time.Second)
+	if health, err := protocol.Health.Call(t.Context(), r.Operator.Member(third).Peer, &protocol.None{}); err != nil || !health.LacksRoom || health.Position > 0 {
+		t.Fatalf("the new host says %+v: %v", health, err)
+	}
+	if reply, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.Teams, &protocol.TeamsRequest{}); err != nil || len(reply.FullGroups) > 0 {
+		t.Fatalf("the leader says %+v: %v", reply, err)
+	}
+	r.Stop(third)
+}

@@ -41,14 +41,14 @@ func (k *Keeper) LacksRoom() bool { return k.lacks.Load() }
 func (k *Keeper) StoreBytes() uint64 { return k.storeBytes.Load() }
 
 // Run looks at the disk until the context ends. While that lacks room it asks whether the group's other hosts do, and tells the sequencers if half do.
-// othersLackRoom has an element for each host that answers.
-func (k *Keeper) Run(ctx context.Context, storeBytes func() uint64, othersLackRoom func(context.Context) []bool) {
+// lackRoom has an element for each host that counts, this one included.
+func (k *Keeper) Run(ctx context.Context, storeBytes func() uint64, lackRoom func(context.Context) []bool) {
 	for look, more := 0, true; more; look, more = look+1, wait.For(ctx, wait.UntilBeat(protocol.TellFullEvery)) {
 		if look%looksPerSize == 0 || k.StoreBytes() == 0 {
 			k.storeBytes.Store(storeBytes())
 		}
 		disk := k.env.Disk()
-		if k.judge(disk); k.LacksRoom() && isGroupFull(othersLackRoom(ctx)) {
+		if k.judge(disk); k.LacksRoom() && isGroupFull(lackRoom(ctx)) {
 			k.tellSequencers(ctx)
 		}
 		if look%looksPerBallast == 0 || k.LacksRoom() {
@@ -67,14 +67,14 @@ func (k *Keeper) judge(disk protocol.Disk) {
 }
 
 // isGroupFull is for a host that lacks room itself. One full machine among three must not stop a group.
-func isGroupFull(othersLackRoom []bool) bool {
-	lacking := 1
-	for _, lacks := range othersLackRoom {
+func isGroupFull(lackRoom []bool) bool {
+	lacking := 0
+	for _, lacks := range lackRoom {
 		if lacks {
 			lacking++
 		}
 	}
-	return 2*lacking >= len(othersLackRoom)+1
+	return lacking > 0 && 2*lacking >= len(lackRoom)
 }
 
 // tellSequencers tells them all, so that a new leader knows at once.

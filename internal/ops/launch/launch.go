@@ -227,7 +227,7 @@ func (l *Launcher) nodes(action Action) ([]cluster.Node, error) {
 			nodes = append(nodes, c.node)
 		}
 	}
-	if _, isListed := file.MachineAt(machine); len(nodes) == 0 && !isListed {
+	if _, isListed := file.MachineAt(machine); len(nodes) == 0 && !isListed && action == Start {
 		return nil, fmt.Errorf("%s has no node on the machine %q", l.config.ClusterFile, machine)
 	}
 	return nodes, nil

@@ -26,6 +26,7 @@ import (
 const (
 	keepEvery    = 250 * time.Millisecond
 	fetchTimeout = 2 * time.Second
+	seekEvery    = 2 * protocol.AttendEvery
 )
 
 // ErrRestart ends Run when a rolling restart has reached the machine. The caller stops the nodes, and begins again.
@@ -51,6 +52,8 @@ type agent struct {
 	restarted uint64               // the Restart of the first orders
 	source    *peers.Member        // the sequencer that has last shown a list with the version offered
 	offered   uint64
+	listed    *protocol.Roster // the file's, for seek
+	heardAt   time.Time        // when a sequencer last answered
 }
 
 // Run keeps a machine's nodes running until the context ends, and tells out what it does. It calls started once it has first started them all.
@@ -62,7 +65,7 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 		return err
 	}
 	var listed bool
-	if a.self, listed = a.file.MachineAt(address); listed {
+	if a.self, listed = identify(a.file, address, certs.MachinesIn(certs.Beside(clusterFile))); listed {
 		identity, err := certs.AsAgent(certs.Beside(clusterFile), a.self)
 		if err != nil {
 			return fmt.Errorf("the key of the machine %s: %w", address, err)
@@ -73,7 +76,9 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 		defer stop()
 		a.caretaker.setNodes(a.ownNodes())
 		a.caretaker.start(beating)
+		a.listed = protocol.RosterOf(a.file)
 		go a.beat(beating)
+		go a.seek(beating)
 	} else if len(a.ownNodes()) == 0 {
 		return fmt.Errorf("%s has no node on the machine %q", clusterFile, address)
 	}
@@ -97,6 +102,22 @@ func Run(ctx context.Context, launcher *launch.Launcher, out io.Writer, started 
 	return nil
 }
 
+// identify returns the machine that an agent speaks for, given the machines whose keys it has.
+// Files are not told of later machines, so a machine that has joined is known by its key, whichever file it is given.
+// A folder with the key of a machine elsewhere is the operator's, and shows nothing.
+func identify(file *cluster.File, address string, keys []string) (self cluster.Machine, isKnown bool) {
+	self, isKnown = file.MachineAt(address)
+	if slices.ContainsFunc(file.Machines, func(m cluster.Machine) bool { return !m.Is(address) && slices.Contains(keys, m.Name) }) {
+		return self, isKnown
+	}
+	for _, name := range keys { // a machine that has joined again has a higher number
+		if m := (cluster.Machine{Name: name, Address: address}); m.Number() > self.Number() {
+			self, isKnown = m, true
+		}
+	}
+	return self, isKnown
+}
+
 // beat tells every sequencer that the machine is alive. It waits for no disk, and for no answer.
 func (a *agent) beat(ctx context.Context) {
 	var open sync.Map
@@ -118,9 +139,34 @@ func (a *agent) beat(ctx context.Context) {
 	}
 }
 
+// seek asks any node for the present sequencers while none answers, since all may have been replaced while the machine was away.
+// It only finds the way: the machine's own nodes change by a sequencer's word alone.
+func (a *agent) seek(ctx context.Context) {
+	var newest *protocol.Roster
+	for turn := 0; wait.For(ctx, seekEvery); turn++ {
+		a.mu.Lock()
+		isLost := time.Since(a.heardAt) > seekEvery
+		if newest == nil || a.listed.Version >= newest.Version {
+			newest = a.listed
+		}
+		a.mu.Unlock()
+		nodes := newest.Nodes
+		if !isLost || len(nodes) == 0 {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, fetchTimeout)
+		roster, err := a.network.RosterKnownTo(call, nodes[len(nodes)-1-turn%len(nodes)], newest.Version) // from the end: the sequencers come first
+		if cancel(); err == nil && roster.Version > newest.Version {
+			newest = roster
+			a.network.SetNodes((&cluster.File{Nodes: roster.Nodes}).WithRole(cluster.Sequencer))
+		}
+	}
+}
+
 func (a *agent) take(from *peers.Member, orders *protocol.Assignment, askedAt time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.heardAt = time.Now()
 	// After orders from a sequencer that is behind, a restart that is long past would seem new.
 	if a.orders == nil && orders.Current {
 		a.orders, a.restarted = orders, orders.Restart
@@ -158,6 +204,9 @@ func (a *agent) step(ctx context.Context) error {
 		failure := a.file.Save(a.path)
 		a.unsaved, err = failure != nil, errors.Join(err, failure)
 	}
+	a.mu.Lock()
+	a.listed = protocol.RosterOf(a.file)
+	a.mu.Unlock()
 	var nodes []cluster.Node
 	own := a.ownNodes()
 	a.caretaker.setNodes(own)

@@ -25,8 +25,12 @@ func (e *Editor) Drain(ctx context.Context, address string, dryRun bool) error {
 	m.Draining = true
 	var homeless []cluster.Node
 	plan := planOf(now, e.askHosts())
+	hopeful := now.Roster // without the replacements that will be given up
+	hopeful.Nodes = slices.DeleteFunc(slices.Clone(hopeful.Nodes), func(n cluster.Node) bool { return isAbandoned(n, now) })
 	for _, n := range nodesOn(m.Machine, now.Roster.Nodes) {
-		if heir, found := heirOf(n, &now.Roster, plan); found {
+		if old, isHeir := awaitedBy(n, now); isHeir && e.notReady(ctx, n.Name) != "" {
+			fmt.Fprintf(e.out, "%s was to replace %s, and is removed.\n", n.Name, old)
+		} else if heir, found := heirOf(n, &hopeful, plan); found {
 			fmt.Fprintf(e.out, "%s goes to %s%s.\n", n.Name, heir.Machine(), describeCrowding(n, heir, now.Roster.Nodes))
 		} else {
 			homeless = append(homeless, n)
@@ -41,7 +45,7 @@ func (e *Editor) Drain(ctx context.Context, address string, dryRun bool) error {
 	if _, err := e.ChangeFleet(ctx, protocol.FleetRequest{Verb: protocol.DrainMachine, Machine: m.Machine}); err != nil {
 		return err
 	}
-	for {
+	for failed := []string(nil); ; {
 		if err := e.watchHealer(ctx, func(r *protocol.Roster) (bool, error) { return healerHasDrained(r, m.Machine) }); err != nil {
 			return err
 		}
@@ -50,7 +54,7 @@ func (e *Editor) Drain(ctx context.Context, address string, dryRun bool) error {
 			fmt.Fprintf(e.out, "%s has no nodes, and is given none. Their folders are no longer needed.\n", m.Address)
 			return nil
 		}
-		if err := e.replaceElsewhere(ctx, left[0]); err != nil {
+		if err := e.replaceElsewhere(ctx, left[0], &failed); err != nil {
 			return err
 		}
 	}
@@ -73,18 +77,6 @@ func healerHasDrained(r *protocol.Roster, m cluster.Machine) (bool, error) {
 		return false, fmt.Errorf("the drain of %s was cancelled", m.Address)
 	}
 	return !slices.ContainsFunc(left, healer.Replaces), nil
-}
-
-func (e *Editor) replaceElsewhere(ctx context.Context, n cluster.Node) error {
-	now, err := e.Fleet(ctx)
-	if err != nil {
-		return err
-	}
-	heir, found := heirOf(n, &now.Roster, planOf(now, e.askHosts()))
-	if !found {
-		return fmt.Errorf("no machine that is alive can take %s", n.Name)
-	}
-	return e.Replace(ctx, n.Name, heir, "", false)
 }
 
 // heirOf returns the node that has been added to replace another, or else adds one to the plan.

@@ -22,3 +22,24 @@ func TestOnlyDrainsOfTheSameNodeShareAnHeirThatIsYetToBeAdded(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeCountsAsAnHeirOnlyWhileItsOldNodeMustGo(t *testing.T) {
+	old, heir := cluster.Node{Name: "sequencer-0", Addr: "a:1"}, cluster.Node{Name: "sequencer-3", Addr: "b:1"}
+	for why, c := range map[string]struct{ isListed, isDrained, isSilent, isHeir bool }{
+		"is drained": {true, true, false, true}, "is silent": {true, false, true, true}, "is kept": {isListed: true}, "has gone": {isDrained: true},
+	} {
+		now := &protocol.FleetReply{Roster: protocol.Roster{Nodes: []cluster.Node{heir}, Fleet: &protocol.Fleet{Machines: []protocol.MachineState{
+			{Machine: cluster.Machine{Name: "m1", Address: "a"}, Draining: c.isDrained},
+			{Machine: cluster.Machine{Name: "m2", Address: "b"}, Grants: []protocol.Grant{{Node: heir.Name, Replaces: old.Name}}},
+		}}}}
+		if c.isListed {
+			now.Roster.Nodes = append(now.Roster.Nodes, old)
+		}
+		if c.isSilent {
+			now.Silence.Silent = []string{"m1"}
+		}
+		if _, isHeir := awaitedBy(heir, now); isHeir != c.isHeir {
+			t.Errorf("if the old node %s, the new one is its heir: %v", why, isHeir)
+		}
+	}
+}

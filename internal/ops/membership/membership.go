@@ -372,9 +372,7 @@ func askAfresh[Request, Reply any](ctx context.Context, e *Editor, method *rpc.M
 
 func (e *Editor) awaitReady(ctx context.Context, name string) error {
 	for said := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
-		call, cancel := context.WithTimeout(ctx, time.Second)
-		why := e.notReady(call, name)
-		cancel()
+		why := e.notReady(ctx, name)
 		if why == "" {
 			fmt.Fprintf(e.out, "%s is ready.\n", name)
 			return nil
@@ -388,12 +386,17 @@ func (e *Editor) awaitReady(ctx context.Context, name string) error {
 }
 
 func (e *Editor) notReady(ctx context.Context, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	head, err := e.network.Latest(ctx)
 	if err != nil {
 		return err.Error()
 	}
 	time.Sleep(pollInterval)
 	m := e.network.Member(name)
+	if m == nil {
+		return "it is not on the list"
+	}
 	reply, err := protocol.Health.Call(ctx, m.Peer, &protocol.None{})
 	switch {
 	case err != nil:

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -22,6 +23,17 @@ func machinePair(machine string) string { return machine + ".machine" }
 
 // MachineFiles returns the names of the files that the named machine needs.
 func MachineFiles(machine string) []string { return Files(machinePair(machine)) }
+
+// MachinesIn names the machines whose keys a folder has.
+func MachinesIn(dir string) (names []string) {
+	files, _ := os.ReadDir(dir) // a folder that can't be read has none
+	for _, file := range files {
+		if name, isKey := strings.CutSuffix(file.Name(), machinePair("")+".key"); isKey {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // MachineMaySign reports whether a certificate that a machine has signed may have the role. Name constraints do not cover roles,
 // and operators and sequencers are believed even where they are on no list. A history node waits for its Grant, which has the secret of checkpoints.
