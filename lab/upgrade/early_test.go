@@ -113,7 +113,9 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 		return err == nil
 	})
 	r.Do(launch.Kill, launch.All)
-	r.Must(memo.Drop(memo.Path(certs.Beside(r.ClusterFile), sequencer)))
+	for _, name := range []string{sequencer, empty} {
+		r.Must(memo.Drop(memo.Path(certs.Beside(r.ClusterFile), name)))
+	}
 	r.Do(launch.Wipe, empty)
 	r.Do(launch.Start, empty, "history-0", sequencer) // with history, the relay would make most of the nodes that keep data
 	r.Until("the sequencer is ready, or waits", func() bool {
@@ -126,6 +128,8 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 		t.Fatal("the log goes on, though most nodes that could know better are silent or empty")
 	}
 	r.Do(launch.Start, "role:host")
+	r.Until("only the empty relay is waited for", func() bool { return strings.Contains(r.NotReady(sequencer), "such as ["+empty+"]") })
+	go confirm.Follow(t.Context(), r.ClusterFile, protocol.TopicLogEnd)
 	r.AwaitReady(sequencer)
 	r.AwaitReady(empty)
 }

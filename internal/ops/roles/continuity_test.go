@@ -45,6 +45,7 @@ func newLineage(t *testing.T, shape cluster.Shape) *lineage {
 	t.Parallel()
 	shape.Gateways = 2
 	c := nodetest.New(t, shape)
+	c.DoubtsLogEnd = true
 	l := &lineage{Cluster: c, t: t, envs: map[string]*node.Env{}, client: c.Dial("gateway-1"), operator: c.Dial(certs.Operator)}
 	for _, n := range c.File.WithRole(cluster.Sequencer) {
 		l.sequencers = append(l.sequencers, n.Name)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -26,7 +27,7 @@ type Question struct {
 // Invariants: a topic has one question at most. An ID names one asking of one text, in one life of the node.
 // So an answer never counts for a question that the operator has not been shown.
 type questions struct {
-	answered []protocol.Topic // see Config.Confirms
+	answered map[protocol.Topic]time.Duration // see Config.Confirms
 
 	mu      sync.Mutex
 	byTopic map[protocol.Topic]*asked
@@ -62,7 +63,9 @@ func (e *Env) Ask(q Question) <-chan struct{} {
 	}
 	e.questions.byTopic[q.Topic] = a
 	e.Log.Warn("this node "+text.String(), "topic", q.Topic)
-	if slices.Contains(e.questions.answered, q.Topic) {
+	if after, isAnswered := e.questions.answered[q.Topic]; after > 0 {
+		time.AfterFunc(after, func() { e.questions.confirm(a) })
+	} else if isAnswered {
 		a.confirmed = true
 		close(a.yes)
 	}

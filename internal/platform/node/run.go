@@ -86,8 +86,8 @@ type Config struct {
 	Stolen func() time.Duration
 	// ClockSynchronised gives the answer of Env.ClockIsSynchronised. Without it, that is no.
 	ClockSynchronised func() bool
-	// Confirms is for tests. Questions on these topics count as answered at once.
-	Confirms []protocol.Topic
+	// Confirms is for tests. Questions on these topics count as answered once they have been open for so long.
+	Confirms map[protocol.Topic]time.Duration
 	// Hurry cuts the task of Env.BeforeStop short when it ends. If it is nil, there is no such task.
 	// Prepare has it end on SIGINT, so only SIGTERM drains a node.
 	Hurry context.Context

@@ -47,8 +47,10 @@ type Cluster struct {
 	Stolen func(name string) time.Duration
 	// Unsynchronised, if set before a node starts, says whether its kernel calls its clock so. Otherwise none does.
 	Unsynchronised func(name string) bool
-	// Unattended, if set before a lone sequencer starts, leaves its question after a restart to the test. Otherwise that gets a yes.
+	// Unattended, if set before a sequencer starts, leaves its questions about its disk to the test. Otherwise they get a yes.
 	Unattended bool
+	// DoubtsLogEnd leaves only the question about the log's end unanswered. Without Memos it comes whenever most sequencers restart while a group is down.
+	DoubtsLogEnd bool
 	// Memos, if set before a node starts, lets it keep memos. Otherwise each start is like one after a restart of its machine.
 	Memos bool
 	// Sockets is the test's network. To change connections, see WrapConns.
@@ -134,7 +136,10 @@ func (c *Cluster) Start(name string, role node.Role) *node.Env {
 	unsynchronised := c.Unsynchronised
 	config.ClockSynchronised = func() bool { return unsynchronised == nil || !unsynchronised(name) }
 	if !c.Unattended {
-		config.Confirms = []protocol.Topic{protocol.TopicLone}
+		config.Confirms = map[protocol.Topic]time.Duration{protocol.TopicLone: 0}
+		if !c.DoubtsLogEnd {
+			config.Confirms[protocol.TopicLogEnd] = 2 * time.Second // in which the nodes that run have answered
+		}
 	}
 	if wrong := c.ClockError; wrong != nil {
 		config.ClockError = func() time.Duration { return wrong(name) }
