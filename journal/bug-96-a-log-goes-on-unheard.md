@@ -144,6 +144,7 @@ Containers without a shared `/dev/shm` pay it at each restart of most sequencers
 **Tests.** `TestANodeWithAnOldDiskEndsNoWaitForTheOthers` has its first case back, and its later one is `TestNodesWithOldDisksEndNoWaitForHistory`. `TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued` has lost its mark, and has a twin for an empty group.
 The four cases that left `TestAPowerLossOfUnderAnHourNeedsNoPerson` are in `TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing`, which demands the question, the true time after one answer, and no person once one node of the kind is back.
 Likewise the group that stays off went from `blackouts` to `doubtful-blackouts`. Tests that restarted without a kind only in passing now answer, or keep a second replica up.
+The rigs of other packages, in which every start of a sequencer is like a reboot, answer after 2 s, as they do for a lone sequencer.
 Whether a node is known yet is a race in its first second. So those tests were also run with the sequencers looking every 30 ms.
 
 **What is left.** Records are still given out again if the node that vouches for each kind is old or behind too, and all that know better are silent: a replica, or a gateway, for which no log waits.
