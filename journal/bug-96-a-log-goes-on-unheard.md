@@ -146,6 +146,7 @@ The four cases that left `TestAPowerLossOfUnderAnHourNeedsNoPerson` are in `Test
 Likewise the group that stays off went from `blackouts` to `doubtful-blackouts`. Tests that restarted without a kind only in passing now answer, or keep a second replica up.
 The rigs of other packages, in which every start of a sequencer is like a reboot, answer after 2 s, as they do for a lone sequencer.
 Whether a node is known yet is a race in its first second. So those tests were also run with the sequencers looking every 30 ms.
+That showed a fault in the fix: a new node that was noted before the log had opened made it ask, even in a new network. Now a node is noted only once a leader has answered it.
 
 **What is left.** Records are still given out again if the node that vouches for each kind is old or behind too, and all that know better are silent: a replica, or a gateway, for which no log waits.
 `TestALogThatHasGoneBackWithAllButOneReplicaIsNotContinued` is expected to fail. And a sequencer's disk from before a kind first ran does not wait for that kind.

@@ -53,12 +53,13 @@ func (b *Notebook) keepers() (known, unknown []*peers.Member) {
 }
 
 // SeekKeepers notes each node that has begun to follow the log. One that never ran knows nothing, and is never waited for.
+// Nor is a new one before a leader has answered it, since it could not vouch until the log had opened.
 func (b *Notebook) SeekKeepers() error {
 	for range wait.Every(b.Ctx, seekKeepersEvery) {
 		known, unknown := b.keepers()
 		var names []string
 		for _, a := range Canvass(b.Loop, unknown) {
-			if a.Proof.Log != 0 && a.Proof.Log == b.Env.Server.Log.Load() {
+			if a.Proof.Log != 0 && a.Proof.Log == b.Env.Server.Log.Load() && !a.Blank {
 				names = append(names, a.From.Name)
 			}
 		}
