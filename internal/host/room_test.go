@@ -104,6 +104,7 @@ func TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull(t *testing.T) {
 	r.Rest()
 	disk := &measuredDisk{FS: vfs.NewMem()}
 	disk.leave(withinFloor)
+	defer disk.leave(diskBytes) // or the host could not stop
 	r.SetFS(third, disk)
 	r.StartHost(third)
 	time.Sleep(7 * time.Second)
@@ -113,5 +114,4 @@ func TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull(t *testing.T) {
 	if reply, _, err := peers.AskLeader(t.Context(), r.Operator, protocol.Teams, &protocol.TeamsRequest{}); err != nil || len(reply.FullGroups) > 0 {
 		t.Fatalf("the leader says %+v: %v", reply, err)
 	}
-	r.Stop(third)
 }
