@@ -34,6 +34,7 @@ The second limit is there because a gateway charges a client by the size of a re
 | Now | 2.2 MiB |
 
 The price is that such a receipt, like a trace, needs the code that the entry ran. Segments of earlier releases keep their reasons, and are as large as they were.
-The test under stress was not repeated.
+The flood was repeated later, twice, on eight crowded cores: 1,000 such calls while the one sequencer was paused for 12 s. History peaked at 780 and 747 MiB, the gateway at 1,265 and the hosts at 961, and history went on sealing.
+But the calls were spread over dozens of blocks, in the second run 65 at most in one. So one block of 989 has been tried only in the test below.
 
 **Tests.** `go test ./internal/history ./internal/ops/verify -run 'LongRe|ReasonThat|ShareIsCut'`.

@@ -144,7 +144,7 @@ func (c *Chain) PointAt(ctx context.Context, head Head, p entry.Position) (Point
 	return Point{p, block.Number, block.Time, block.Ancestry}, nil
 }
 
-// Attempts returns a transaction's attempts, oldest first. All but the last are void.
+// Attempts returns a transaction's attempts, oldest first. All but the last are void. They may take megabytes, which a caller that waits must count.
 func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry, error) {
 	head, err := c.Head(ctx)
 	if err != nil {
@@ -161,13 +161,26 @@ func (c *Chain) Attempts(ctx context.Context, hash common.Hash) ([]*entry.Entry,
 	})
 }
 
-// Transaction returns a transaction's last attempt, with its outcome unless that is void.
-func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry, *entry.Outcome, error) {
+// LastAttempt returns a transaction's, without its claims, or nil. The rest counts against the client until the context ends.
+func (c *Chain) LastAttempt(ctx context.Context, hash common.Hash) (*entry.Entry, error) {
 	attempts, err := c.Attempts(ctx, hash)
 	if len(attempts) == 0 {
+		return nil, err
+	}
+	last := *attempts[len(attempts)-1]
+	last.Claims = nil
+	if err := share.HoldUntilDone(ctx, last.Size()); err != nil {
+		return nil, err
+	}
+	return &last, nil
+}
+
+// Transaction returns what LastAttempt does, with its outcome unless that is void.
+func (c *Chain) Transaction(ctx context.Context, hash common.Hash) (*entry.Entry, *entry.Outcome, error) {
+	last, err := c.LastAttempt(ctx, hash)
+	if last == nil {
 		return nil, nil, err
 	}
-	last := attempts[len(attempts)-1]
 	outcome, err := c.outcomeAt(ctx, c.receipts, last)
 	if err != nil {
 		return nil, nil, err

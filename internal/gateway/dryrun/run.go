@@ -3,7 +3,9 @@ package dryrun
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"runtime/debug"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -162,9 +164,28 @@ func (c *call) runOnce(env evm.Env, run Run) *evm.Result {
 	}
 	v.startRound(c.round)
 	machine := r.machines.Get().(*evm.Machine)
-	result := run(machine, env, c)
+	result := onOwnStack(func() *evm.Result { return run(machine, env, c) })
 	if r.machines.Put(machine); !v.slow && !result.Aborted && !result.OverBudget {
 		gas = result.PeakGas
+	}
+	return result
+}
+
+// onOwnStack runs in another goroutine, and passes on its panic. Nested calls grow a stack to a megabyte or more.
+// A caller would keep that through all its waits, since the collector only halves it each time.
+func onOwnStack(run func() *evm.Result) (result *evm.Result) {
+	crashed := make(chan string, 1)
+	go func() {
+		defer close(crashed)
+		defer func() {
+			if crash := recover(); crash != nil {
+				crashed <- fmt.Sprintf("%v\n%s", crash, debug.Stack())
+			}
+		}()
+		result = run()
+	}()
+	if crash, ok := <-crashed; ok {
+		panic(crash)
 	}
 	return result
 }

@@ -8,8 +8,10 @@ import (
 	"testing/synctest"
 	"weak"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/gateway/identity"
@@ -71,5 +73,38 @@ func TestCallsThatWaitKeepOnlyTheResultsThatAreCounted(t *testing.T) {
 		if running.Wait(); pool.Free() != room {
 			t.Errorf("%d bytes are still held", room-pool.Free())
 		}
+	})
+}
+
+// Bug 683. The call calls itself until its gas is gone, and then waits for a key.
+func TestACallThatWaitsKeepsNoDeepStack(t *testing.T) {
+	const calls, mostBytes = 50, 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		source := pausedSource{resumed: make(chan struct{})}
+		runner, self := On(source, 1), common.Address{7}
+		code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.ADDRESS, vm.GAS, vm.CALL, vm.PUSH0, vm.SLOAD).Bytes()
+		hash := crypto.Keccak256Hash(code)
+		runner.code.Add(hash, code)
+		runner.memory.witnessed(entry.Key{Address: self, Kind: entry.Code}, entry.Witness{Value: hash})
+		var before, waiting runtime.MemStats
+		runtime.ReadMemStats(&before)
+		var running sync.WaitGroup
+		for range calls {
+			running.Go(func() {
+				_, err := runner.At(1).DoTraced(t.Context(), evm.Env{}, func(m *evm.Machine, env evm.Env, state evm.State) *evm.Result {
+					return m.Trace(env, &evm.Message{To: &self, Gas: evm.MaxTxGas, Call: true}, state, nil)
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		runtime.GC()
+		if runtime.ReadMemStats(&waiting); waiting.StackInuse > before.StackInuse+calls*mostBytes {
+			t.Errorf("each call keeps %d bytes of stack", (waiting.StackInuse-before.StackInuse)/calls)
+		}
+		close(source.resumed)
+		running.Wait()
 	})
 }

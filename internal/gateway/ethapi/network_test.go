@@ -34,7 +34,7 @@ type object = map[string]any
 // A network has one gateway, in the test's process.
 type network struct {
 	*testing.T
-	url string
+	c *nodetest.Cluster
 }
 
 func start(t *testing.T, limits cluster.Limits) network {
@@ -47,7 +47,7 @@ func start(t *testing.T, limits cluster.Limits) network {
 	for slices.ContainsFunc(envs, func(env *node.Env) bool { return env.NotReady() != "" }) {
 		time.Sleep(10 * time.Millisecond)
 	}
-	return network{t, c.File.URLs()[0]}
+	return network{t, c}
 }
 
 func request(method string, params ...any) object {
@@ -57,7 +57,7 @@ func request(method string, params ...any) object {
 // post returns once the reply has begun.
 func (n network) post(request any) io.ReadCloser {
 	text, _ := json.Marshal(request)
-	r, _ := http.NewRequestWithContext(n.Context(), http.MethodPost, n.url, bytes.NewReader(text))
+	r, _ := http.NewRequestWithContext(n.Context(), http.MethodPost, n.c.File.URLs()[0], bytes.NewReader(text))
 	r.Header.Set("Accept-Encoding", "identity")
 	reply, err := http.DefaultClient.Do(r)
 	if err != nil {
@@ -195,6 +195,29 @@ func TestACallThatWaitsToBeEncodedKeepsOnlyItsOutput(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	if held := liveBytes() - before; held > 12<<20 {
 		t.Errorf("the calls hold %d bytes", held)
+	}
+	waiting.Wait()
+}
+
+// Bug 682. The transaction has 7,000 claims, which take a megabyte. Reads of it wait for its host, which is down.
+func TestAReadThatWaitsKeepsNoClaims(t *testing.T) {
+	if clocktest.Run(t, TestAReadThatWaitsKeepsNoClaims) {
+		return
+	}
+	n, code := start(t, cluster.Limits{}), program.New()
+	for slot := range 7000 {
+		code.Push(slot).Op(vm.SLOAD, vm.POP)
+	}
+	hash := n.run(code.Bytes())
+	n.c.Stop(n.c.File.WithRole(cluster.Host)[0].Name)
+	before := liveBytes()
+	var waiting sync.WaitGroup
+	for _, method := range []string{"eth_getTransactionReceipt", "trace_transaction", "weft_status"} {
+		waiting.Go(func() { n.ask(slices.Repeat([]object{request(method, hash)}, 20)) })
+	}
+	time.Sleep(400 * time.Millisecond)
+	if held := liveBytes() - before; held > 10<<20 {
+		t.Errorf("the reads hold %d bytes", held)
 	}
 	waiting.Wait()
 }

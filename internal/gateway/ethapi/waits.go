@@ -89,12 +89,12 @@ func (w weft) addFate(ctx context.Context, hash common.Hash, s *transactionStatu
 		lookup, cancel = context.WithTimeout(ctx, logWait)
 		defer cancel()
 	}
-	attempts, err := w.Chain.Attempts(lookup, hash)
+	last, err := w.Chain.LastAttempt(lookup, hash)
 	switch {
-	case len(attempts) == 0 && s.Waits == nil:
+	case last == nil && s.Waits == nil:
 		s.Status = "unknown"
 		return err
-	case len(attempts) == 0:
+	case last == nil:
 		for i := range s.Waits {
 			if err != nil && !*s.Waits[i].IsSaved {
 				s.Waits[i].IsSaved = nil
@@ -102,7 +102,6 @@ func (w weft) addFate(ctx context.Context, hash common.Hash, s *transactionStatu
 		}
 		return nil
 	}
-	last := attempts[len(attempts)-1]
 	switch verdict, err := w.Chain.Verdict(ctx, last); {
 	case err != nil:
 		return err

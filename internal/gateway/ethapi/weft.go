@@ -110,11 +110,13 @@ func (w weft) Attempts(ctx context.Context, hash common.Hash) ([]attempt, error)
 	if err != nil {
 		return nil, err
 	}
-	attempts := make([]attempt, len(entries))
-	for i, e := range entries {
-		if err := share.Reserve(ctx, claimBytes*len(e.Claims)); err != nil {
+	for _, e := range entries {
+		if err := share.Reserve(ctx, claimBytes*len(e.Claims)+len(e.Raw)); err != nil {
 			return nil, err
 		}
+	}
+	attempts := make([]attempt, len(entries))
+	for i, e := range entries {
 		outcome, err := w.Chain.Outcome(ctx, e)
 		if err != nil {
 			return nil, err

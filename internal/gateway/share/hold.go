@@ -29,6 +29,15 @@ func Hold(ctx context.Context, bytes int) (release func(), _ error) {
 	return release, nil
 }
 
+// HoldUntilDone is Hold until the context ends, as that of a call does when it has its answer.
+func HoldUntilDone(ctx context.Context, bytes int) error {
+	release, err := Hold(ctx, bytes)
+	if err == nil && bytes > smallReplyBytes {
+		context.AfterFunc(ctx, release)
+	}
+	return err
+}
+
 // HoldSpare is Hold for memory that only saves time. It leaves the client room for what it can't do without.
 func HoldSpare(ctx context.Context, bytes int) (release func(), ok bool) {
 	return hold(ctx, bytes, (*Pool).takeSpare)
