@@ -133,3 +133,10 @@ They count by name, so a second copy of a disk confirms nothing, and neither doe
 `TestARecoveryDoesNotVouchForTheEndOfALogWithoutAWatermark` fails without the fix, and `TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt` has the rule.
 
 **Left.** Logs without a watermark confirm each other, as they do at a start. So the same record must be lost from two disks to go unmentioned.
+
+## Logs in doubt no longer confirm each other in a recovery
+A model that listed the known bugs counted that residue as a silent loss. In a recovery, only logs with a watermark now count towards the half. `TestOnlyHalfOfTheSequencersConfirmAnEndThatIsInDoubt` let logs in doubt confirm each other, and now demands the opposite, which failed before.
+
+**Cost.** Every recovery from the first two releases' folders says that its end is unconfirmed.
+
+**Still left.** At a start, such logs still confirm each other if all voters answer. No other node need have seen the record, so the only stricter rule is a question to the operator at every upgrade from those releases. It takes the same synced record lost from a majority's disks, with no trace that the search finds. That was not tried.

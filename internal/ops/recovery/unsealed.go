@@ -62,7 +62,9 @@ func (all remnants) unconfirmedEnds(sequencers []cluster.Node) (origins []string
 		}
 		others := 0
 		for _, s := range sequencers {
-			hasWholeLog := func(r *remnant) bool { return r.name == s.Name && r.raft.End.Index > 0 && r.raft.Lost.Index == 0 }
+			hasWholeLog := func(r *remnant) bool {
+				return r.name == s.Name && r.raft.End.Index > 0 && r.raft.Lost.Index == 0 && !r.raft.EndInDoubt
+			}
 			mayBeDoubted := s.Name == doubted.name || doubted.name == ""
 			if !mayBeDoubted && slices.ContainsFunc(all, hasWholeLog) {
 				others++
