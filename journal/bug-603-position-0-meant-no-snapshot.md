@@ -13,5 +13,7 @@ Position 0 also stood for "no snapshot". That was harmless while every backup ha
 
 The same mistake was in two more places. A recovery passed over a surviving host's store at position 0, and now takes it if the import's part is gone. And a backup's check took the genesis for a start without looking for that part.
 
+A recovery from uploads now also says that its `--out` lacks the groups' parts, which a whole `weft verify` needs.
+
 ## Test
 `TestAnImportComesBackFromItsStateBeforeAnyTransaction`, from one upload, from two, and from hosts' stores.

@@ -110,7 +110,7 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		if err := b.CopyImport(context.WithoutCancel(cmd.Context()), out); err != nil {
-			fmt.Printf("%s lacks some of the import, which \"weft verify\" and a new backup will need: %v\n", out, err)
+			fmt.Printf("%s lacks some of the import, which \"weft verify\" needs without --group, and a backup without --upload: %v\n", out, err)
 		}
 		if lowered := b.Cluster.History.DroppedBeforeBlock; lowered < next.History.DroppedBeforeBlock {
 			fmt.Printf("history.droppedBeforeBlock is lowered to %d, where the new log begins.\n", lowered)

@@ -140,6 +140,9 @@ func (k *keeper) keepImport(ctx context.Context) error {
 }
 
 // CopyImport gives the folder of a recovered network's cluster file the backup's import, if there is one.
+// It copies all that it can, and fails if that is not every part, as with uploads.
 func (b *Backup) CopyImport(ctx context.Context, dir string) error {
-	return b.FindImport(Folder{}).copyTo(ctx, genesis.In(vfs.Default, dir, b.Cluster))
+	all := b.FindImport(Folder{})
+	all.wanted = genesis.Parts(b.Cluster.Groups)
+	return all.copyTo(ctx, genesis.In(vfs.Default, dir, b.Cluster))
 }

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -207,6 +208,10 @@ func TestAnImportComesBackFromItsStateBeforeAnyTransaction(t *testing.T) {
 			}
 			n.recoverAndStart(b, n.leave())
 			n.round()
+			out := genesis.In(vfs.Default, t.TempDir(), n.File)
+			if err := b.CopyImport(t.Context(), filepath.Dir(out.Dir)); err == nil || out.Check(t.Context(), genesis.SharedPart) != nil {
+				t.Errorf("only the shared part can be copied, and that gave %v", err)
+			}
 		})
 	}
 	t.Run("its hosts' stores", func(t *testing.T) {
