@@ -580,6 +580,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [635](bug-635-a-drain-waited-for-a-dead-heir.md) | A drain waited for a dead replacement, and then left an extra sequencer | fixed |
 | [636](bug-636-a-machine-forgot-who-it-was.md) | A joined machine took no orders once it had another machine's cluster file | fixed |
 | [660](bug-660-a-machine-lost-the-sequencers.md) | A machine that was away while every sequencer was replaced stayed silent | fixed |
+| [705](bug-705-an-upgrade-shut-weft-up-out.md) | `weft upgrade` shut out each `weft up` that had not been restarted | fixed |
 | [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
 | [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
 | [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |

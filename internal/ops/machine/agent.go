@@ -19,6 +19,7 @@ import (
 	"weft.dev/weft/internal/ops/launch"
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/peers"
+	"weft.dev/weft/internal/platform/rpc"
 	"weft.dev/weft/internal/platform/uptime"
 	"weft.dev/weft/internal/platform/wait"
 )
@@ -121,6 +122,7 @@ func identify(file *cluster.File, address string, keys []string) (self cluster.M
 // beat tells every sequencer that the machine is alive. It waits for no disk, and for no answer.
 func (a *agent) beat(ctx context.Context) {
 	var open sync.Map
+	var complain sync.Once
 	for more := true; more; more = wait.For(ctx, protocol.AttendEvery) {
 		a.mu.Lock()
 		attendance := &protocol.Attendance{Restart: a.restarted}
@@ -132,6 +134,8 @@ func (a *agent) beat(ctx context.Context) {
 				protocol.Attend.Go(m.Peer, attendance, func(orders *protocol.Assignment, err error) {
 					if open.Delete(m); err == nil {
 						a.take(m, orders, askedAt)
+					} else if rpc.CodeOf(err) == rpc.Incompatible {
+						complain.Do(func() { go fmt.Fprintln(a.out, "This machine is not heard until it runs another release:", err) })
 					}
 				})
 			}

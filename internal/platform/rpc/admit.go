@@ -117,7 +117,8 @@ func (a *admission) admit(c *caller, anyCertificate bool) error {
 	if theirs, ours := c.log.Load(), a.Log.Load(); theirs != ours && theirs != 0 && ours != 0 {
 		return Errorf(OtherLog, "the caller follows log %016x, but this node follows %016x", theirs, ours)
 	}
-	if rules := compat.Version(a.rules.Load()); rules != 0 && !c.hello.rules.Contains(rules) {
+	readsLog := c.role != cluster.Agent // one that is shut out could not even be told to restart on a newer binary
+	if rules := compat.Version(a.rules.Load()); rules != 0 && readsLog && !c.hello.rules.Contains(rules) {
 		return Errorf(Incompatible, "the log follows version %d of its rules, and the binary of %s knows %v", rules, c.name, c.hello.rules)
 	}
 	return nil

@@ -35,6 +35,7 @@ var (
 	hang     = rpc.Define[blob, blob](251, "Hang", cluster.Gateway)
 	unserved = rpc.Define[blob, blob](252, "Unserved", cluster.Gateway)
 	garbled  = rpc.Define[msgp.Raw, blob](253, "Garbled", cluster.Gateway)
+	attend   = rpc.Define[blob, blob](249, "Attend", cluster.Agent)
 )
 
 type fixture struct {
@@ -303,4 +304,17 @@ func TestNothingUnderNewRulesReachesAnOldCaller(t *testing.T) {
 	f.server.RequireRules(compat.Rules.Newest) // they never go back
 	f.expect(rpc.Incompatible, echo, old, "after")
 	f.expect(0, echo, upgraded, "after")
+}
+
+func TestAMachineIsHeardThoughItDoesNotKnowTheLogsRules(t *testing.T) {
+	if clocktest.Run(t, TestAMachineIsHeardThoughItDoesNotKnowTheLogsRules) {
+		return
+	}
+	f := start(t)
+	attend.Handle(f.server, func(_ context.Context, b *blob) (*blob, error) { return b, nil })
+	f.server.RequireRules(compat.Rules.Newest + 1)
+	agent := rpctest.Peer("host", f.addr, f.Config("agent", cluster.Agent))
+	defer agent.Close()
+	f.expect(0, attend, agent, "")
+	f.expect(rpc.Denied, echo, agent, "")
 }
