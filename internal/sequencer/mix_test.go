@@ -44,7 +44,7 @@ func TestARemovedGatewaysSeedGivesNoLaterMix(t *testing.T) {
 
 // Gateways run clients' code on the mixes of later blocks, and a client can learn of a run by its cost and its delay.
 func TestNoGatewayKnowsAMixBeforeItsBlock(t *testing.T) {
-	known.Bug(t, 343).MayFailWith("knew the mix")
+	known.Bug(t, 343).FailsWith("knew the mix")
 	if clocktest.Run(t, TestNoGatewayKnowsAMixBeforeItsBlock) {
 		return
 	}

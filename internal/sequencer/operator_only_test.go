@@ -80,7 +80,7 @@ func TestASubmissionCarriesNoReportOrCursor(t *testing.T) {
 }
 
 func TestAGatewayCannotSendAsAnybody(t *testing.T) {
-	known.Bug(t, 311).MayFailWith("nobody has signed")
+	known.Bug(t, 311).FailsWith("nobody has signed")
 	if clocktest.Run(t, TestAGatewayCannotSendAsAnybody) {
 		return
 	}

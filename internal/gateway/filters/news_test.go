@@ -67,7 +67,7 @@ func TestAPollGoesOnOnceTheLogHasHeardASlowHolder(t *testing.T) {
 
 // The holder's reply has been written, and all that it says takes longer than answerTimeout to arrive.
 func TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter(t *testing.T) {
-	known.Bug(t, 212).MayFailWith("is out of reach")
+	known.Bug(t, 212).FailsWith("is out of reach")
 	if clocktest.Run(t, TestAPollDoesNotWaitForASlowGatewaysPollOfItsFilter) {
 		return
 	}

@@ -64,7 +64,7 @@ func TestOneClientsManySubscriptionsDoNotHoldUpAnothersFew(t *testing.T) {
 }
 
 func TestOneClientsManySubscriptionsDoNotHoldUpAnothersMany(t *testing.T) {
-	known.Bug(t, 156).MayFailWith("waits for the greedy")
+	known.Bug(t, 156).FailsWith("waits for the greedy")
 	if !hearsBesideAGreedyClient(t, few+1, 2*time.Second) {
 		t.Error("the other's event waits for the greedy client's matches")
 	}

@@ -55,7 +55,7 @@ func TestHistoryIsNotAskedForAnEntryWhoseBlockIsNotPruned(t *testing.T) {
 }
 
 func TestALongChainIsFetchedInPagesWhileHistoryIsAway(t *testing.T) {
-	known.Bug(t, 228).MayFailWith("link by link")
+	known.Bug(t, 228).FailsWith("link by link")
 	if clocktest.Run(t, TestALongChainIsFetchedInPagesWhileHistoryIsAway) {
 		return
 	}

@@ -69,7 +69,7 @@ func TestCodeComesFromAnotherRelayWhileItsGroupAndTheFirstAreDown(t *testing.T) 
 
 // Its caller waits for the group to return, as a gateway's transaction does, and so asks again only later.
 func TestCodeOnItsWayIsNotAskedForAgainAfterABreak(t *testing.T) {
-	known.Bug(t, 516).MayFailWith("it was asked for again")
+	known.Bug(t, 516).FailsWith("it was asked for again")
 	if clocktest.Run(t, TestCodeOnItsWayIsNotAskedForAgainAfterABreak) {
 		return
 	}
