@@ -64,6 +64,8 @@ func (m Mark) passes(symptom string) bool {
 	switch {
 	case !bytes.Contains(output, []byte("=== RUN   "+t.Name()+"\n")):
 		t.Fatalf("the test of bug %d did not start: %v\n%s", m.number, err, output)
+	case err == nil && bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" (")):
+		t.Skipf("bug %d: its test has skipped\n%s", m.number, output)
 	case err == nil:
 	case regexp.MustCompile(symptom).Match(output):
 		t.Skipf("bug %d: failed as expected\n%s", m.number, output[max(0, len(output)-2000):])

@@ -24,6 +24,8 @@ func TestMarked(t *testing.T) {
 		t.Fatal("the body ran")
 	case "breaks":
 		t.Fatal("setting up")
+	case "skips":
+		t.Skip("a tool is missing")
 	case "panics":
 		panic("the body ran")
 	}
@@ -39,6 +41,7 @@ func TestAMarkedTestRunsAndSaysHowItEnded(t *testing.T) {
 		{ending: "panics", says: []string{"bug 999: failed as expected", "the body ran"}},
 		{ending: "passes", says: []string{"bug 999: expected to fail, but did not"}, fails: true},
 		{ending: "may pass", says: []string{"bug 999: did not show"}},
+		{ending: "skips", says: []string{"bug 999: its test has skipped", "a tool is missing"}},
 		{ending: "breaks", says: []string{"bug 999: failed in another way", "setting up"}, fails: true},
 		{ending: "fails", unmarked: "1", says: []string{"the body ran"}, fails: true},
 	} {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTheFirstReleaseRecoversFromAStoreThatALaterOneHasUsed(t *testing.T) {
-	known.Bug(t, 453).MayFailWith(`the first release can't recover: (?s:.*)unknown version`)
+	known.Bug(t, 453).FailsWith(`the first release can't recover: (?s:.*)unknown version`)
 	first, stored := buildRelease(t, "470fde3b"), release1.Unpack(t)
 	unsealed := filepath.Join(stored.Dir, "history", "unsealed", "*")
 	old, err := filepath.Glob(unsealed)

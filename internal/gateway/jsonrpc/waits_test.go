@@ -195,7 +195,13 @@ func TestOnlyTheOldestWaitsOfAClientWithoutRoomMakeWay(t *testing.T) {
 
 // The clients send again as soon as their waits are ended, so none of those is ever old.
 func TestWaitingHTTPClientsLeaveTheirAddressAConnection(t *testing.T) {
-	known.Bug(t, 330).MayFailWith("a call for a healthy group got")
+	known.Bug(t, 330).FailsWith("a call for a healthy group got")
+	for round := 0; round < 20 && !t.Failed(); round++ { // in one, a wait may happen to end just before the call
+		t.Run("", callBesideWaitingHTTPClients)
+	}
+}
+
+func callBesideWaitingHTTPClients(t *testing.T) {
 	const connections = 200
 	stall := make(stalled)
 	defer close(stall)

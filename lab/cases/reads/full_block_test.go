@@ -141,7 +141,7 @@ func TestTheReceiptsOfSeveralBlocksFitInAReply(t *testing.T) {
 }
 
 func TestTheReceiptsOfSeveralBlocksFitInAReplyOnAWebSocket(t *testing.T) {
-	known.Bug(t, 91).MayFailWith("response too large")
+	known.Bug(t, 91).FailsWith("response too large")
 	start(t, devnet.Config{Shape: smallest}).socketClient().readFullBlocksTogether()
 }
 
