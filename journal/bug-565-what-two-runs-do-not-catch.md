@@ -20,4 +20,4 @@ Whatever a core finds invalid now goes to [the check of signers](signers.md), wh
 Each such refusal costs a round trip, and a check on another node. `TestATransactionThatHasRunIsNotCalledInvalidOnOneMachinesWord` shows it.
 
 ## Test
-`TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad`, in `internal/host`, is marked. `TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack` has what is kept.
+`TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad` and `TestALoneHostGivesNoWrongValueThatTheThirdReleaseHasStored`, in `internal/host`, are marked. `TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack` has what is kept.

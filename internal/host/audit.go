@@ -56,6 +56,12 @@ func (r *replica) compare(ctx context.Context, at entry.Position) []peer {
 	if i := slices.IndexFunc(peers, func(p peer) bool { return p.differs }); i >= 0 && peers[i].At != at {
 		at = peers[i].At
 		voters = r.survey(ctx, at)
+		for _, p := range peers { // one that has given its tally there votes, even if it is silent now
+			hasVoted := slices.ContainsFunc(voters, func(v peer) bool { return v.Member == p.Member && v.At == at })
+			if p.At == at && !hasVoted {
+				voters = append(voters, p)
+			}
+		}
 	}
 	own, err := r.store.Tally(at)
 	if err != nil {

@@ -300,7 +300,7 @@ func TestAHostAsksSlowReplicasAgainBeforeItAnswers(t *testing.T) {
 	if clocktest.Run(t, TestAHostAsksSlowReplicasAgainBeforeItAnswers) {
 		return
 	}
-	expectVoteBeforeAnswers(t, func(*protocol.StockReply) { time.Sleep(700 * time.Millisecond) })
+	expectVoteBeforeAnswers(t, func(_, _ *protocol.StockReply) { time.Sleep(700 * time.Millisecond) })
 }
 
 // There its replicas' stores may also be behind its own, so that their first answers show no difference.
@@ -308,24 +308,25 @@ func TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers(t *testing.T) {
 	if clocktest.Run(t, TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers) {
 		return
 	}
-	expectVoteBeforeAnswers(t, func(stock *protocol.StockReply) { stock.Stored, stock.At = 0, entry.Forever })
+	expectVoteBeforeAnswers(t, func(answer, behind *protocol.StockReply) { *answer = *behind })
 }
 
 // expectVoteBeforeAnswers starts a host on a wrong store, and has each replica's first answer to it spoiled. Later ones wait for that one.
-func expectVoteBeforeAnswers(t *testing.T, spoil func(*protocol.StockReply)) {
+func expectVoteBeforeAnswers(t *testing.T, spoil func(answer, behind *protocol.StockReply)) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
-	plant(t, r, first)
+	plantAt(t, r, first, strayKey(r))
 	planted := storedEnd(t, r, first)
 	for _, name := range replicas[1:] {
-		stock := stockAt(t, r, name, planted)
+		stock, behind := stockAt(t, r, name, planted), stockAt(t, r, name, planted-1)
+		behind.Stored = behind.At
 		var asked atomic.Bool
 		awake := make(chan struct{})
 		protocol.Stock.Handle(r.Env(name).Server, func(_ context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
 			answer := *stock
 			if request.At == planted {
 				if !asked.Swap(true) {
-					spoil(&answer)
+					spoil(&answer, behind)
 					close(awake)
 				}
 				<-awake

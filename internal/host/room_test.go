@@ -46,7 +46,7 @@ func TestAGroupIsFullWhileHalfOfItsHostsLackRoom(t *testing.T) {
 	}
 	r := hosttest.New(t, 2, longRetention)
 	one, other, g := measure(t, r, first), measure(t, r, second), r.Operator.Member(first).Group
-	r.Rest()
+	r.Ease()
 	expect := func(when string, want ...entry.Group) {
 		t.Helper()
 		time.Sleep(7 * time.Second)
@@ -76,20 +76,29 @@ func TestAGroupWhoseDisksAreFullGivesACopy(t *testing.T) {
 	if clocktest.Run(t, TestAGroupWhoseDisksAreFullGivesACopy) {
 		return
 	}
-	r := hosttest.New(t, 2, 4)
-	for _, disk := range []*measuredDisk{measure(t, r, first), measure(t, r, second)} {
-		defer disk.leave(diskBytes)
-		disk.leave(withinFloor)
+	for name, isUnderLoad := range map[string]bool{"under load": true, "with results that are only in memory": false} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 2, 4)
+			if isUnderLoad {
+				r.Run(200)
+			}
+			for _, disk := range []*measuredDisk{measure(t, r, first), measure(t, r, second)} {
+				defer disk.leave(diskBytes)
+				disk.leave(withinFloor)
+			}
+			if r.Stop(third); !isUnderLoad {
+				r.Run(200)
+				r.Rest()
+			}
+			r.Ease()
+			r.Until("the hosts can't save", func() bool { return r.Env(first).NotReady() != "" && r.Env(second).NotReady() != "" })
+			r.SetFS(third, vfs.NewMem())
+			r.StartHost(third)
+			r.Ready(third)
+			expectCounted(r, third, "snapshots_copied")
+			r.Check()
+		})
 	}
-	r.Stop(third)
-	r.Run(200) // these stay in memory
-	r.Rest()
-	r.Until("the hosts can't save", func() bool { return r.Env(first).NotReady() != "" && r.Env(second).NotReady() != "" })
-	r.SetFS(third, vfs.NewMem())
-	r.StartHost(third)
-	r.Ready(third)
-	expectCounted(r, third, "snapshots_copied")
-	r.Check()
 }
 
 func TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull(t *testing.T) {

@@ -29,7 +29,7 @@ func TestAHostWaitsUntilAReplicaCanCompareItsWholeStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := hosttest.New(t, 2, longRetention)
 			r.Run(100)
-			plant(t, r, first)
+			plantAt(t, r, first, strayKey(r))
 			planted := storedEnd(t, r, first)
 			for _, name := range replicas[1:] {
 				further, behind := stockAt(t, r, name, planted), stockAt(t, r, name, planted-1)
@@ -45,6 +45,35 @@ func TestAHostWaitsUntilAReplicaCanCompareItsWholeStore(t *testing.T) {
 			expectOutvotedBeforeItAnswers(t, r, planted)
 		})
 	}
+}
+
+// Bug 710. The replicas are behind, but far enough to differ. They miss the question of the vote that follows.
+func TestAHostCountsAReplicaThatDiffersAndThenFallsSilent(t *testing.T) {
+	if clocktest.Run(t, TestAHostCountsAReplicaThatDiffersAndThenFallsSilent) {
+		return
+	}
+	r := hosttest.New(t, 2, longRetention)
+	r.Run(100)
+	plantAt(t, r, first, strayKey(r))
+	planted := storedEnd(t, r, first)
+	inStore(t, r, first, func(s *store.Store) { noError(t, s.Apply(nil, planted+1)) })
+	for _, name := range replicas[1:] {
+		behind := stockAt(t, r, name, planted)
+		behind.Stored = planted
+		var missed atomic.Bool
+		protocol.Stock.Handle(r.Env(name).Server, func(ctx context.Context, request *protocol.StockRequest) (*protocol.StockReply, error) {
+			if rpc.CallerName(ctx) == first && request.At == planted && !missed.Swap(true) {
+				return nil, rpc.Errorf(rpc.Unreachable, "connection reset")
+			}
+			return behind, nil
+		})
+	}
+	expectOutvotedBeforeItAnswers(t, r, planted)
+}
+
+// strayKey is one that no entry touches. Of any other, the next entry tells the store the true earlier value.
+func strayKey(r *hosttest.Rig) entry.Key {
+	return entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
 }
 
 func storedEnd(t *testing.T, r *hosttest.Rig, name string) entry.Position {
@@ -64,12 +93,13 @@ func stockAt(t *testing.T, r *hosttest.Rig, name string, at entry.Position) (sto
 	return stock
 }
 
+// expectOutvotedBeforeItAnswers gives the host a log with which it can't compare its store. Otherwise it would find the fault even if it waited for no replica.
 func expectOutvotedBeforeItAnswers(t *testing.T, r *hosttest.Rig, planted entry.Position) {
-	r.StartHost(first)
+	r.LaunchBehind(first, &hosttest.Censor{ThirdRelease: true})
 	r.Until("it is outvoted", func() bool {
 		call, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		read, err := protocol.Read.Call(call, r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: r.Counters[:1]})
+		read, err := protocol.Read.Call(call, r.Operator.Member(first).Peer, &protocol.ReadRequest{At: planted, Keys: []entry.Key{strayKey(r)}})
 		if err == nil && read.Values[0] == (common.Hash{0xba, 0xd}) {
 			t.Fatal("it has answered from its wrong store")
 		}

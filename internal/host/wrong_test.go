@@ -177,7 +177,7 @@ func TestAHostWhoseStoreIsWrongIsPutRightOnceItsReplicasAreBack(t *testing.T) {
 	}
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
-	plantAt(t, r, first, entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}) // which nobody asks for meanwhile
+	plantAt(t, r, first, strayKey(r)) // which nobody asks for meanwhile
 	r.Stop(second)
 	r.Stop(third)
 	r.StartBehind(first, hosttest.WithoutEntries())
@@ -201,17 +201,26 @@ func TestALoneHostGivesNoValueThatHasGoneBadAfterItsMatch(t *testing.T) {
 
 // That stands for a result that is too old to be compared, and for a host that has never stopped.
 func TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad(t *testing.T) {
-	known.Bug(t, 565).MayFailWith("it gives the wrong value")
+	known.Bug(t, 565).FailsWith("it gives the wrong value")
 	if clocktest.Run(t, TestALoneHostThatCannotAskTheLogGivesNoValueThatHasGoneBad) {
 		return
 	}
 	expectNoWrongValueAlone(t, func(r *hosttest.Rig) { r.StartBehind(first, hosttest.WithoutEntries()) })
 }
 
+// The third release stored results on one run, and ran its newest again when it started alone. Nothing does that now.
+func TestALoneHostGivesNoWrongValueThatTheThirdReleaseHasStored(t *testing.T) {
+	known.Bug(t, 565).FailsWith("it gives the wrong value")
+	if clocktest.Run(t, TestALoneHostGivesNoWrongValueThatTheThirdReleaseHasStored) {
+		return
+	}
+	expectNoWrongValueAlone(t, func(r *hosttest.Rig) { r.StartBehind(first, &hosttest.Censor{ThirdRelease: true}) })
+}
+
 func expectNoWrongValueAlone(t *testing.T, start func(*hosttest.Rig)) {
 	r := hosttest.New(t, 2, longRetention)
 	r.Run(100)
-	stray := entry.Key{Address: r.Counters[0].Address, Slot: common.Hash{1}}
+	stray := strayKey(r)
 	plantAt(t, r, first, stray)
 	planted := storedEnd(t, r, first)
 	r.Rest()

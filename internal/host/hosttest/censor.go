@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/compat"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/certs"
@@ -27,6 +28,8 @@ type Censor struct {
 	Alter func(*entry.Entry)
 	// KeepsSums has that happen after the relay has summed the records. Otherwise it stands for a relay whose own copy is bad.
 	KeepsSums bool
+	// ThirdRelease has looked-up entries and their settlements seem to be from before two runs had to agree.
+	ThirdRelease bool
 }
 
 // WithoutEntries returns one with Entries set. Its host can't compare its store with the log.
@@ -88,6 +91,14 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 			return nil, rpc.Errorf(rpc.NotReady, "not today")
 		}
 		reply, err := protocol.Entries.Call(ctx, relay.Peer, request)
+		if err == nil && c.ThirdRelease {
+			for _, e := range reply.Entries {
+				e.Rules = compat.Version(compat.PackedLog) - 1
+			}
+			for i := range reply.Settled {
+				reply.Settled[i].Second, reply.Settled[i].Digest = 0, 0
+			}
+		}
 		if err == nil && c.Settlements.Load() {
 			reply.Settled = nil
 		}

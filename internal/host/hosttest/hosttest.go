@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ type Rig struct {
 
 	unquestioned sync.Map // of hosts' names
 	miscomputing sync.Map // of hosts' names
+	isEased      atomic.Bool
 
 	mu      sync.Mutex
 	last    entry.Position
@@ -190,7 +192,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 	r.senders = append(r.senders, crypto.PubkeyToAddress(key.PublicKey))
 	r.mu.Unlock()
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(r.File.ChainID))
-	for nonce := uint64(0); sending.Err() == nil; time.Sleep(10 * time.Millisecond) {
+	for nonce := uint64(0); sending.Err() == nil; r.pause(10 * time.Millisecond) {
 		callee := rand.IntN(len(r.Counters))
 		data := common.LeftPadBytes(r.Counters[callee].Address[:], 32)
 		raw, _ := types.MustSignNewTx(key, signer, &types.LegacyTx{Nonce: nonce, To: &r.Counters[g].Address, Gas: 200_000, Data: data}).MarshalBinary()
@@ -212,7 +214,7 @@ func (r *Rig) send(sending, receiving context.Context, pipeline *submit.Pipeline
 }
 
 func (r *Rig) question(ctx context.Context, m *peers.Member) {
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for ; ctx.Err() == nil; r.pause(20 * time.Millisecond) {
 		hosted := r.countersOf(m.Group)
 		if _, isSpared := r.unquestioned.Load(m.Name); isSpared || len(hosted) == 0 {
 			continue
@@ -376,6 +378,16 @@ func (r *Rig) Outlast() {
 
 // StopQuestioning leaves a host without readers, like most.
 func (r *Rig) StopQuestioning(name string) { r.unquestioned.Store(name, true) }
+
+// Ease leaves a tenth of the load and of the questions, for a test that lets much time pass.
+func (r *Rig) Ease() { r.isEased.Store(true) }
+
+func (r *Rig) pause(d time.Duration) {
+	if r.isEased.Load() {
+		d *= 10
+	}
+	time.Sleep(d)
+}
 
 // Rest ends the load, and the questions to the hosts.
 func (r *Rig) Rest() { r.rest() }
