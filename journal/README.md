@@ -192,7 +192,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.
 - [The check of the promises on version 3](checks-of-version-3.md), with the cause of each failure.
 - [What testers tried and found](testers.md) after the second release, and [what the fixes cost](the-cost-of-version-3.md).
-- [Checks that were loosened](loosened-checks.md), and which are strict again.
+- [Checks that were loosened](loosened-checks.md), [the later ones](tests-that-were-loosened.md), and which are strict again.
 - [A second reading](second-reading.md) of the tests that changed after `48af630c`, and whether those on the fake clock still fail without their fixes.
 - [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.
 - [The review of the first design](first-review.md) †

@@ -15,6 +15,7 @@
 # Beside weft bench at full rate, on any network that cluster.sh has started (with CONF=bin/cluster). They need only weft and promises in BIN, and take 290 s:
 #   promises.sh peak-faults HOST DATA AT GROUP   on each machine; GROUP has bench's pool. Cut a zone off yourself, from second 105 to 125
 #   promises.sh peak-client OUT AT GROUP         on one more: records its own clients, and judges them
+#   promises.sh struck OUTPUT...                 afterwards, with what every machine has printed: fails if a fault struck no node anywhere
 #
 # BIN    default: bin/check             PORT    the first on loopback (32000)      LEAD  the seconds for the set-up on loopback (30)
 # SCALE  of the usual clients' load (1) MARKET  the rate of WORKLOAD (500), which is market unless it is set
@@ -76,16 +77,29 @@ do_lane() {
 }
 
 # at SECOND waits until so long after the load's start.
-at() { sleep "$(awk -v due=$((start + $1)) -v now="$(date +%s.%N)" 'BEGIN { print (due > now ? due - now : 0) }')"; }
+at() { second=$1 && sleep "$(awk -v due=$((start + $1)) -v now="$(date +%s.%N)" 'BEGIN { print (due > now ? due - now : 0) }')"; }
+
+# aim ACTION and hit ACTION TARGET print what do_struck reads.
+aim() { echo "second $second: aims to $1"; }
+hit() { echo "second $second: did $1 $2, on $host at $(date +%s.%N)"; }
 
 # act ACTION TARGET... does it to those of the targets that are on this machine.
 act() {
-	local target
+	local target is_fault=true
+	if [ "$1" = start ] || [ "$1" = resume ]; then is_fault=false; else aim "$1"; fi
 	for target in "${@:2}"; do
-		if "$bin/weft" up "$1" "$target" --dir "$data" >/dev/null 2>&1 && [ "$1" != start ] && [ "$1" != resume ]; then
-			echo "$(date +%s.%N) $host: $1 $target"
-		fi
+		if "$bin/weft" up "$1" "$target" --dir "$data" >/dev/null 2>&1 && $is_fault; then hit "$1" "$target"; fi
 	done
+}
+
+# No machine can tell that by itself, since a fault's victim may be on any.
+do_struck() {
+	awk '$1 == "second" && $3 == "aims" { aimed[$2 " " $5]; aims++ } $1 == "second" && $3 == "did" { did[$2 " " $4] }
+		END {
+			for (fault in aimed) if (!(fault in did)) { print "second " fault " struck nothing"; missed = 1 }
+			if (!aims) print "that output has no fault"
+			exit missed || !aims
+		}' "$@"
 }
 
 to_lane() {
@@ -109,8 +123,9 @@ lanes_with() {
 # starve NAME STOPPED RUNNING UNTIL stops a node and lets it run, for so many seconds in turn, until that second. weft up would be too slow for that.
 starve() {
 	local pid
+	aim starve
 	read -r _ pid _ < <(running "$1") || return 0
-	echo "$(date +%s.%N) $host: starve $1"
+	hit starve "$1"
 	while ((EPOCHSECONDS < start + $4)) && kill -STOP "$pid"; do sleep "$2" && kill -CONT "$pid" && sleep "$3"; done
 }
 

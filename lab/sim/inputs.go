@@ -102,7 +102,7 @@ func (h *host) settle(note *entry.Settlement) {
 	if note == nil {
 		return
 	}
-	t := h.graph.Task(note.Position)
+	t, isHeld := h.graph.Task(note.Position), h.graph.LacksSettlement(note.Position)
 	switch {
 	case t == nil:
 	case h.w.chance(h.w.weather.notes.late):
@@ -110,7 +110,7 @@ func (h *host) settle(note *entry.Settlement) {
 	case h.graph.Settle(h.w.noteFor(note)):
 		h.w.mark("host has inputs from the log", h, note.Position)
 		h.work()
-	case len(note.Inputs) == 0 && t.Outcome == nil && !t.Entry.Exact():
+	case len(note.Inputs) == 0 && isHeld && !t.Entry.Exact(): // so it had no other way to them yet
 		h.w.mark("host has a settlement without inputs", h, note.Position)
 	}
 }

@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
@@ -12,6 +13,7 @@ import (
 	"math/big"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +21,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"weft.dev/weft/lab/testnet"
 )
@@ -33,15 +38,13 @@ func TestHandshakesDoNotHoldUpOtherClients(t *testing.T) {
 			n := testnet.Init(t, "--tls-cert", certFile, "--tls-key", keyFile)
 			address, pid := n.Node("gateway-0").RPC, n.Process("gateway-0").PID
 			bystander := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-			call := func() time.Duration {
-				began := time.Now()
-				reply, err := bystander.Post("https://"+address, "application/json", strings.NewReader(string(testnet.Request("eth_sendRawTransactionSync", plainCall()))))
-				n.Must(err)
-				defer reply.Body.Close()
-				if text, _ := io.ReadAll(reply.Body); !strings.Contains(string(text), `"status":"0x1"`) {
+			call := func() timedCall {
+				tx := plainCall()
+				c := timedCall{hash: crypto.Keccak256Hash(tx)}
+				if text := c.post(n, bystander, address, "eth_sendRawTransactionSync", tx); !strings.Contains(text, `"status":"0x1"`) {
 					t.Errorf("the bystander got %s", text)
 				}
-				return time.Since(began)
+				return c
 			}
 			call()
 
@@ -71,17 +74,42 @@ func TestHandshakesDoNotHoldUpOtherClients(t *testing.T) {
 					}
 				})
 			}
-			var longest time.Duration
+			var longest timedCall
 			for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				longest = max(longest, call())
+				if c := call(); c.took > longest.took {
+					longest = c
+				}
 			}
 			flood.Wait()
-			t.Logf("%d were answered, the gateway used %v of CPU, and the bystander waited for up to %v", answered.Load(), testnet.CPU(pid)-before, longest)
-			if longest > allowed {
-				t.Errorf("another client's transaction took %v", longest)
+			t.Logf("%d were answered, the gateway used %v of CPU, and the bystander waited for up to %v", answered.Load(), testnet.CPU(pid)-before, longest.took)
+			status := new(timedCall).post(n, bystander, address, "weft_status", longest.hash)
+			t.Logf("that call had its connection (an old one: %v) after %v. The gateway says: %s", longest.isReused, longest.connected, status)
+			if longest.took > allowed {
+				t.Errorf("another client's transaction took %v", longest.took)
 			}
 		})
 	}
+}
+
+// A timedCall has what the gateway's timeline of a transaction leaves out.
+type timedCall struct {
+	hash            common.Hash
+	isReused        bool
+	connected, took time.Duration
+}
+
+func (c *timedCall) post(n *testnet.Net, client *http.Client, address, method string, param any) string {
+	began := time.Now()
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { c.isReused, c.connected = info.Reused, time.Since(began) }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(n.T.Context(), trace), http.MethodPost, "https://"+address, bytes.NewReader(testnet.Request(method, param)))
+	n.Must(err)
+	request.Header.Set("Content-Type", "application/json")
+	reply, err := client.Do(request)
+	n.Must(err)
+	defer reply.Body.Close()
+	text, _ := io.ReadAll(reply.Body)
+	c.took = time.Since(began)
+	return string(text)
 }
 
 func clientHello() []byte {

@@ -5,6 +5,7 @@ package operator_test
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,35 +47,45 @@ func TestDamageInABucketThatNoRestoreNeedsDoesNotStopARecovery(t *testing.T) {
 // The network has been idle since the backup, so the damaged segment has no position that a restore needs.
 // But unless an index covers it, no hash links the snapshot and the ledger to history's end.
 func TestADamagedSegmentOfEmptyBlocksInABucketTakesAtMostTheOperatorsWord(t *testing.T) {
-	t.Run("whether or not an index covers it", func(t *testing.T) { damageEmptyBlocks(t, false) })
-	t.Run("before any does", func(t *testing.T) { damageEmptyBlocks(t, true) })
+	t.Run("once an index covers it", func(t *testing.T) { damageEmptyBlocks(t, true) })
+	t.Run("before any does", func(t *testing.T) { damageEmptyBlocks(t, false) })
 }
 
-func damageEmptyBlocks(t *testing.T, isUnmerged bool) {
+func damageEmptyBlocks(t *testing.T, isMerged bool) {
 	store := objectstest.Bucket(t)
 	n := start(t, devnet.Config{Shape: cluster.Shape{Sequencers: 1, Groups: 1, Replicas: 1, History: 1}, Retention: 4 * time.Second, HistoryStore: store})
 	backup, counter := n.backUpACall()
+	bucket, err := objects.Open(store)
+	n.Must(err)
 	saved := n.sealed("history-0")
 	n.Until("more is sealed", func() bool { return n.sealed("history-0") > saved+60 })
+	listed, zero := n.segmentsIn(store)
+	victim := listed[len(listed)-2]
+	damaged, _ := segment.ParseRef(victim.Name, 0)
+	laterIndexes := func() []objects.Object {
+		indexes, err := bucket.List(t.Context(), segment.Indexes, "")
+		n.Must(err)
+		return slices.DeleteFunc(indexes, func(o objects.Object) bool {
+			index, isIndex := segment.ParseRef(o.Name, 0)
+			return !isIndex || index.LastBlock < damaged.FirstBlock
+		})
+	}
+	if isMerged {
+		n.Until("an index covers it", func() bool { return len(laterIndexes()) > 0 })
+	}
 	n.Do(launch.Kill, launch.All)
 	n.Stop()
 
-	listed, zero := n.segmentsIn(store)
-	zero(listed[len(listed)-2])
-	if isUnmerged {
-		damaged, _ := segment.ParseRef(listed[len(listed)-2].Name, 0)
-		bucket, err := objects.Open(store)
-		n.Must(err)
-		indexes, err := bucket.List(t.Context(), segment.Indexes, "")
-		n.Must(err)
-		for _, o := range indexes {
-			if index, _ := segment.ParseRef(o.Name, 0); index.LastBlock >= damaged.FirstBlock {
-				n.Must(bucket.Delete(t.Context(), o.Name))
-			}
+	zero(victim)
+	if isMerged {
+		n.recoverFrom(backup)
+	} else {
+		for _, o := range laterIndexes() {
+			n.Must(bucket.Delete(t.Context(), o.Name))
 		}
 		n.Refuses("add --join-gaps", "recover", "--from", backup, "--out", t.TempDir())
+		n.recoverFrom(backup, "--join-gaps")
 	}
-	n.recoverFrom(backup, "--join-gaps")
 	n.count(counter)
 	n.expectCount(counter, 2)
 }
