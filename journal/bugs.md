@@ -613,6 +613,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [700](bug-700-a-forwarded-resend-is-refused.md) | A gateway refused a transaction that waited in its own pool, and then ran it | fixed |
 | [701](bug-701-a-deadline-in-the-lane.md) | A deadline was ignored while the lane had the job | fixed |
 | [671](bug-671-a-nonce-without-a-gap-was-queued.md) | `txpool_content` called a transaction queued though no nonce was missing | fixed |
+| [710](bug-710-a-vote-that-was-forgotten.md) | A host forgot a replica's vote, and answered from its wrong store | fixed |
 
 ## Earlier bugs
 
