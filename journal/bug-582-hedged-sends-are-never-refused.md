@@ -58,3 +58,12 @@ None for a transaction that is not refused. A copy that another gateway would ha
 
 ## Tests
 `TestAClientThatResendsAtTwoFullGatewaysIsRefused`, in `gateway/submit`, lost only its mark: it had got 72 "unknown" in 45 s. `withdraw_test.go`, in `gateway/txpool`, has the table's cases.
+
+`TestAFloodOfHedgedCallsEndsIn45Seconds` puts the check's flooder on the scripted network: 2,000 calls in 20 s, at three gateways.
+
+| | Without withdrawals | With them |
+|---|---|---|
+| With room to wait, or with little | 25 and 382 were still open 45 s after the flood | All had ended after 9 s |
+| The pools' refusals | 17,717 and 32,336 | 5,039 and 3,995 |
+
+I ran `surge` and `overload` once each on 8 cores with a load average of 70 to 220. Their floods did not drain in time, the gateways lacked cores even for signatures, and I stopped both before their verdicts. That shows nothing either way.

@@ -1,6 +1,6 @@
 # Bug 640: a backlog sent every call to the lane, and did not end
 
-**Fixed in the pool's rule, which a test shows by counts.** It broke L5. A model that tested the limits found it on 32 cores.
+**Fixed in part: the backlog after a pause now shrinks, but a step in the load still fills a lane on one core.** It broke L5. A model that tested the limits found it on 32 cores.
 
 ## How it showed
 With the lane on one core, 13,000 tx/s of `hot-pool` kept it 25% busy. After a pause of 10 s it was 81 to 86% busy, and about 120,000 transactions stayed in flight for as long as the load lasted. A step in the load did the same.
@@ -36,9 +36,21 @@ So the pool counts the jobs that are *behind*: they wait for a nonce, here or in
 
 I could not make steady calls show the bug on the scripted network: with two gateways they took 197 offers before and 25 now, and with six, 114 both times.
 
+## On 32 cores
+One run of the finder's script, at 13,000 tx/s:
+
+| | Receipts a second | Offers a second | The lane's loop | |
+|---|---|---|---|---|
+| After the step in the load, before the pause | 11,513 | 3,801 | 87% | p50 421 ms, with 34% of the machine idle |
+| From 5 s after the pause | 15,440 | 6,369 | 71% | in flight fell from 105,086 to 62,422 |
+
+The script could give no verdict, since the load was not carried before the pause.
+In the first row only a third of the calls are offered, about as on time, and yet each takes the loop twice as long as in the second. So the number of offers is not what fills the lane there. That is not traced: it needs a profile of the lane in those seconds.
+
 ## What stays
+- The step in the load, above. No test shows it.
 - A late chain of steady calls at few gateways takes a trip for each nonce, as it did before: 80 nonces took 90 trips.
-- A backlog of under 256 senders still goes to the lane as a whole.
+- A backlog of under 256 senders still goes to the lane as a whole. `TestABacklogOfFewSendersLeavesTheLaneRoomToo` is expected to fail.
 
 ## Cost
 Two counters. In a backlog, a short chain takes a trip for each nonce even if the lane is idle.

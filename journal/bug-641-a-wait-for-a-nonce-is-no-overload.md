@@ -18,6 +18,8 @@ A cheap job's wait for an earlier nonce is not charged (`waitsForCapacity`). The
 | Spare only cheap jobs | Chosen. In the finder's run none was refused, and all had ended 2 s after the load |
 | Have `weft bench` resend sooner | That hides the tail, and leaves the refusals |
 
+In one run of the finder's script on 32 cores, with bench's resends unchanged, none was refused, and the backlog was gone in 1 s.
+
 `weft bench` had also hidden these refusals: it keeps 20 reasons, and "nonce too high" filled them with its small numbers. It now leaves those out.
 
 ## Cost

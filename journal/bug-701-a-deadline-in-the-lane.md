@@ -19,3 +19,7 @@ A comparison when a job queues. The sweep looks only at jobs with deadlines.
 
 ## Tests
 `TestADeadlineEndsAWaitBehindAReservation` and `TestASavedSearchExpiresThoughItHasOrAwaitsAReservation`, in `gateway/txpool`.
+
+## Left
+By reading, a lane also keeps a saved job *without* a deadline that another lane or gateway has ended, and may go on reserving for it until it has found its keys. That prolongs bug 59.
+The lane can't tell from a sender's next nonce that an attempt was not void, and a job that it gave back wrongly would lose its search. A transaction in an inbox is also not looked at until its signature has been checked.

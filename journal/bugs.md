@@ -607,7 +607,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [616](bug-616-a-rival-that-cannot-run.md) | A rival that was itself refused had the waiting transaction refused | fixed |
 | [639](bug-639-a-deadline-behind-a-dry-run.md) | A deadline was ignored while a dry run waited for a group | fixed |
 | [670](bug-670-a-stream-resumed-on-another-log.md) | After a recovery, a stream resumed on other transactions without a word | fixed |
-| [640](bug-640-a-backlog-takes-the-lane.md) | A backlog sent every call to the lane, and did not end | fixed |
+| [640](bug-640-a-backlog-takes-the-lane.md) | A backlog sent every call to the lane, and did not end | fixed for a backlog of many senders; the rest is a [known issue](../docs/known-issues.md) |
 | [641](bug-641-a-wait-for-a-nonce-is-no-overload.md) | Gateways refused scattered nonces that only waited their turn | fixed |
 | [642](bug-642-refusals-after-a-pause.md) | A group's pause got transactions refused, far below the limits | fixed with 641 |
 | [700](bug-700-a-forwarded-resend-is-refused.md) | A gateway refused a transaction that waited in its own pool, and then ran it | fixed |

@@ -2,6 +2,7 @@ package txpool_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
+	"weft.dev/weft/lab/known"
 )
 
 // These tests are of backlogs in which most transactions only wait for their senders' earlier nonces.
@@ -71,13 +73,19 @@ func TestABacklogOfManySendersLeavesTheLaneToItsLongestChains(t *testing.T) {
 	}
 }
 
+// A lane that is short of cores would carry less than these senders could by themselves.
+func TestABacklogOfFewSendersLeavesTheLaneRoomToo(t *testing.T) {
+	known.Bug(t, 640).FailsWith("that is more than")
+	const senders, each = 100, 8
+	n := start(t, setup{gateways: 2})
+	chains := n.pileUp(slices.Repeat([]int{each}, senders), 1)
+	n.logTakes = 10 * ms
+	atMost(n, "offers", n.release(chains), senders*each/4)
+}
+
 func TestAnothersBacklogKeepsNoChainThatIsOnTimeFromTheLane(t *testing.T) {
 	n := start(t, setup{})
-	lengths := make([]int, 400)
-	for i := range lengths {
-		lengths[i] = 6
-	}
-	n.pileUp(lengths, 1)
+	n.pileUp(slices.Repeat([]int{6}, 400), 1)
 	n.logTakes = slowLog
 	a := n.newAccount()
 	var all []*submission

@@ -1,10 +1,18 @@
 package txpool_test
 
 import (
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/txpool"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/step"
 )
 
 func TestACopyThatIsWithdrawnForLoadIsRefusedAtOnce(t *testing.T) {
@@ -89,4 +97,84 @@ func TestAResendThatWaitsForItsOriginalIsWithdrawnToo(t *testing.T) {
 		t.Fatal("it has a job, or was not withdrawn")
 	}
 	resent.isRefused(10*time.Second, protocol.Withdrawn.Message)
+}
+
+// A hedger sends one transaction as the flooder of lab/promises does. It tries one more gateway after 1.5 s without an
+// answer, soon after an "unknown", and a little later after every other refusal. At the rest it gives up.
+type hedger struct {
+	n      *network
+	clock  *step.Clock
+	tx     *evm.Tx
+	random *rand.Rand
+	open   map[*gateway]bool
+	timer  int // only the last that was set counts
+	isDone bool
+}
+
+func (h *hedger) tryAfter(d time.Duration) {
+	h.timer++
+	timer := h.timer
+	h.clock.After(d, func() {
+		if h.isDone || h.timer != timer {
+			return
+		}
+		if free := slices.DeleteFunc(slices.Clone(h.n.gateways), func(g *gateway) bool { return h.open[g] }); len(free) > 0 {
+			h.try(free[h.random.IntN(len(free))])
+		}
+		h.tryAfter(1500 * ms)
+	})
+}
+
+// try asks the other gateways before it believes a refusal, as package submit does.
+func (h *hedger) try(g *gateway) {
+	h.open[g] = true
+	g.Receive(&txpool.Request{Tx: h.tx, Client: "flooder", Done: func(_ txpool.Result, err error) {
+		refusal, isRefused := errors.AsType[*protocol.Refusal](err)
+		for _, other := range h.n.gateways {
+			if isRefused && other != g {
+				withdrawal := protocol.Withdrawal{IsSet: refusal != protocol.Withdrawn, Client: "flooder", Retry: refusal.Retry}
+				other.Shards().MayRun([]common.Hash{h.tx.Hash}, []protocol.Withdrawal{withdrawal}, func(mayRun []bool) { isRefused = isRefused && !mayRun[0] })
+			}
+		}
+		h.n.send(4*hop, nil, func() {
+			switch delete(h.open, g); {
+			case err == nil, isRefused && h.random.IntN(2) == 0:
+				h.isDone = true
+			case isRefused:
+				h.tryAfter(500 * ms)
+			default:
+				h.tryAfter(200 * ms)
+			}
+		})
+	}})
+}
+
+// The contract runs about 15 calls a second.
+func TestAFloodOfHedgedCallsEndsIn45Seconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes many seconds")
+	}
+	for name, waiting := range map[string]int{"with room to wait": 0, "with little": 150} {
+		t.Run(name, func(t *testing.T) {
+			n := startDearWith(t, setup{gateways: 3, waiting: waiting})
+			n.perGas = 55 * time.Nanosecond
+			var clock step.Clock
+			clock.Advance(n.now)
+			n.repeat(hop, func() { clock.Advance(n.now) })
+			random := rand.New(rand.NewPCG(1, 1))
+			var all []*hedger
+			for range 2000 {
+				h := &hedger{n: n, clock: &clock, tx: n.newAccount().call(0, dearMint, nil), random: random, open: map[*gateway]bool{}}
+				h.tryAfter(0)
+				all = append(all, h)
+				n.pass(10 * ms)
+			}
+			began := n.now
+			for ; len(all) > 0 && n.now-began < 45*time.Second; n.pass(time.Second) {
+				all = slices.DeleteFunc(all, func(h *hedger) bool { return h.isDone })
+			}
+			t.Logf("after %v: %+v", n.now-began, n.counts())
+			atMost(n, "transactions that are still open", len(all), 0)
+		})
+	}
 }
