@@ -8,10 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 )
-
-// The floor is this share of a disk, or so many bytes if that is less.
-const floorShare, mostFloorBytes = 32, 256 << 20
 
 // checksPerFloor bounds how far one file may take a disk below the floor.
 const checksPerFloor = 8
@@ -25,7 +23,8 @@ type floorFS struct {
 }
 
 func (d floorFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	isTable, isBlob := strings.HasSuffix(name, ".sst"), strings.HasSuffix(name, ".blob")
+	isTable := strings.HasSuffix(name, ".sst") || category == database.TablesCategory
+	isBlob := strings.HasSuffix(name, ".blob")
 	if !isTable && !isBlob {
 		return d.FS.Create(name, category)
 	}
@@ -54,10 +53,10 @@ type allowance struct {
 func (a *allowance) take(bytes uint64) error {
 	if bytes > a.bytes {
 		disk := a.measure()
-		floor := min(disk.Bytes/floorShare, mostFloorBytes)
+		floor := disk.Floor()
 		switch {
 		case disk.Bytes == 0: // it can't be measured
-			floor = mostFloorBytes
+			floor = protocol.MostFloorBytes
 		case disk.Free < floor+bytes:
 			return &fs.PathError{Op: "write", Path: a.name, Err: syscall.ENOSPC}
 		}

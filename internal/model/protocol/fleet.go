@@ -38,6 +38,12 @@ type Disk struct{ Bytes, Free uint64 }
 // A small store needs no tenth of a large disk.
 func (d Disk) Reserve(storeBytes uint64) uint64 { return min(d.Bytes/10, 1<<30+storeBytes/2) }
 
+// MostFloorBytes is the Floor of a large disk.
+const MostFloorBytes = 256 << 20
+
+// Floor is the room that no table and no copy may take. It is left for catalogs and other small files.
+func (d Disk) Floor() uint64 { return min(d.Bytes/32, MostFloorBytes) }
+
 // A Fleet is the machines that run whatever the log assigns to them, and what the healer is doing with them.
 // Only sequencers keep it. Its lists are shared with snapshots, so Clone it before a change.
 type Fleet struct {

@@ -15,6 +15,9 @@ import (
 // syncEveryBytes has the disk write a table while it grows, so that no other file's sync waits behind the whole of it.
 const syncEveryBytes = 512 << 10
 
+// TablesCategory tells a disk the files of Tables from Pebble's own temporary files, which have the same kind of name.
+const TablesCategory vfs.DiskWriteCategory = "tables"
+
 // temporaries numbers the tables that are being written. Pebble deletes such files as it opens, and its own have higher numbers.
 var temporaries atomic.Uint64
 
@@ -60,7 +63,7 @@ func (t *Tables) turnTo(key []byte) {
 	}
 	path := t.FS.PathJoin(t.Dir, fmt.Sprintf("temporary.%d.dbtmp", temporaries.Add(1)%skippedNumbers))
 	var file vfs.File
-	if file, t.err = t.FS.Create(path, vfs.WriteCategoryUnspecified); t.err != nil {
+	if file, t.err = t.FS.Create(path, TablesCategory); t.err != nil {
 		return
 	}
 	options, end := t.Layout(key)
