@@ -605,6 +605,12 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [578](bug-578-an-empty-number-ended-a-voucher.md) | `weft_sponsorSender` took an empty string for 0 gas, and ended the voucher | fixed |
 | [579](bug-579-a-folder-that-was-given-away.md) | A replaced node's folder that had been linked to another node was deleted when that node stopped | fixed |
 | [616](bug-616-a-rival-that-cannot-run.md) | A rival that was itself refused had the waiting transaction refused | fixed |
+| [625](bug-625-a-replay-keeps-the-whole-past.md) | A replay of history needed disk for the whole past | fixed |
+| [626](bug-626-a-copy-that-cannot-fit.md) | A host began a copy that could not fit, and the remains stopped it | fixed |
+| [627](bug-627-a-relay-needs-disk-for-two.md) | A relay that was away needs disk for two archives | open; its crash is fixed |
+| [628](bug-628-a-host-at-its-floor-frees-nothing.md) | A host at its floor never frees what has expired | open |
+| [629](bug-629-a-relay-copies-for-ever.md) | A relay whose copy outlasted the retention copied for ever | fixed |
+| [631](bug-631-large-spills-take-the-floor.md) | Large spills wrote through the disk's floor | fixed |
 | [639](bug-639-a-deadline-behind-a-dry-run.md) | A deadline was ignored while a dry run waited for a group | fixed |
 | [670](bug-670-a-stream-resumed-on-another-log.md) | After a recovery, a stream resumed on other transactions without a word | fixed |
 | [640](bug-640-a-backlog-takes-the-lane.md) | A backlog sent every call to the lane, and did not end | fixed for a backlog of many senders; the rest is a [known issue](../docs/known-issues.md) |

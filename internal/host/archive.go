@@ -70,6 +70,9 @@ func (r *replica) applyHistory(ctx context.Context) error {
 		if err := r.store.ApplyChecked(page.Results, page.Through); err != nil {
 			return err
 		}
+		if err := r.makeRoom(page.Results, page.Through); err != nil {
+			return err
+		}
 		r.life.adopted.Add(float64(len(page.Results)))
 		r.engines.NoteStored(page.Through)
 		if page.Through >= page.Stored {

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
 )
@@ -19,6 +21,8 @@ const (
 	resultCostBytes = 4 << 10
 	// So few results take a moment, whatever the snapshot's size.
 	fewResults = 50_000
+	// Each try has the replicas make a snapshot, so one that does not fit is not asked for again at once.
+	noRoomPause = 15 * time.Second
 )
 
 // catchUp brings the store close to the furthest peer's, or returns errCopied.
@@ -48,8 +52,7 @@ func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
 			return err
 		}
 	}
-	cannotFit := r.reserve.LacksRoom() && r.env.Disk().Free < replicas[0].DiskBytes // to try would take the last room
-	if !cannotFit && !slices.ContainsFunc(replicas, r.worthApplying) {
+	if !slices.ContainsFunc(replicas, r.worthApplying) {
 		if err := r.copyFrom(ctx, replicas); err != nil {
 			return err
 		}
@@ -78,9 +81,12 @@ func (r *replica) worthApplying(p peer) bool {
 	return p.Oldest <= r.position()+1 && (r.copied || missing < fewResults || missing*resultCostBytes < p.DiskBytes)
 }
 
-// copyFrom returns errCopied, or nil if no peer gives a snapshot. The old store
+// copyFrom returns errCopied, or nil if no peer gives a snapshot that fits. The old store
 // stays until the new one is whole.
 func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
+	if r.noRoom != nil && time.Since(r.noRoomAt) < noRoomPause {
+		return nil
+	}
 	var sources []*peers.Member
 	for _, p := range replicas {
 		sources = append(sources, p.Member)
@@ -94,7 +100,10 @@ func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
 		r.env.SetNotReady(p.String())
 		r.life.showProgress(p.Total-p.Done, 0, p.Left)
 	})
-	if errors.Is(err, snapshot.ErrNoSource) {
+	if r.noRoom = nil; database.IsFull(err) {
+		r.noRoom, r.noRoomAt = err, time.Now()
+	}
+	if errors.Is(err, snapshot.ErrNoSource) || r.noRoom != nil {
 		r.env.Log.Warn("can't copy a snapshot", "error", err)
 		return nil
 	}
@@ -108,6 +117,10 @@ func (r *replica) copyFrom(ctx context.Context, replicas []peer) error {
 
 // applyFrom applies a peer's results, until a page has reached the peer's end.
 func (r *replica) applyFrom(ctx context.Context, p peer) error {
+	var sealed entry.Position
+	if p.Archive { // only that has more than the retention to give
+		sealed = r.sealedPosition(ctx)
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	pages, after := make(chan *protocol.OutcomesReply), r.position()
 	tasks.Go(func() error {
@@ -125,6 +138,9 @@ func (r *replica) applyFrom(ctx context.Context, p peer) error {
 				apply = r.store.Apply
 			}
 			if err := apply(page.Results, page.Through); err != nil {
+				return err
+			}
+			if err := r.makeRoom(page.Results, sealed); err != nil {
 				return err
 			}
 			r.life.adopted.Add(float64(len(page.Results)))

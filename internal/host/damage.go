@@ -125,9 +125,7 @@ func (r *replica) canStartOver(ctx context.Context, standIns []*peers.Member) bo
 
 // historyIsWhole reports whether some history node has all from the genesis up to where the log takes over, with no gap or damage.
 func (r *replica) historyIsWhole(ctx context.Context) bool {
-	for m, claim := range askAll(ctx, r.env.Network.History(), func(ctx context.Context, m *peers.Member) (*protocol.SealedReply, error) {
-		return protocol.Sealed.Call(ctx, m.Peer, &protocol.None{})
-	}) {
+	for m, claim := range askAll(ctx, r.env.Network.History(), askSealed) {
 		if claim.Confirmed && !claim.Dropped && r.findLog(ctx, claim.Position, false) == nil && r.replaysGenesis(ctx, m) {
 			if _, err := peers.ReadThrough(ctx, m, protocol.ReadThroughRequest{First: 1, Last: claim.Block}); err == nil { // its scrub may be days behind
 				return true

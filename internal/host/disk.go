@@ -31,6 +31,9 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 	if err := h.folders.Move(CopyFolder, StateFolder); err != nil {
 		return err
 	}
+	if err := errors.Join(snapshot.AbandonIfShort(h.env, h.folders.Path(CopyFolder)), snapshot.AbandonIfShort(h.env, h.folders.Path(folders.Mend))); err != nil {
+		return err
+	}
 	scrubber := database.NewScrubber(h.env.FS, h.folders.Path(StateFolder), h.env.Log)
 	if h.damage != nil {
 		scrubber.Report(h.damage)

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"weft.dev/weft/internal/evm"
 	"weft.dev/weft/internal/host/engine"
@@ -26,6 +25,7 @@ import (
 	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/node"
 	"weft.dev/weft/internal/platform/relaychoice"
 	"weft.dev/weft/internal/platform/snapshot"
@@ -96,7 +96,7 @@ func RunMiscomputing(ctx context.Context, env *node.Env, miscompute func(*entry.
 			env.SetNotReady(err.Error())
 			env.Log.Error("the host keeps its damaged store, which may be its group's last", "why", cmp.Or(h.damage, err))
 			wait.For(ctx, watchEvery)
-		case errors.Is(err, syscall.ENOSPC):
+		case database.IsFull(err):
 			env.SetNotReady("the disk is full: " + err.Error())
 			wait.For(ctx, watchEvery)
 		case !errors.Is(err, errCopied) && !errors.Is(err, errNoGenesis):

@@ -69,6 +69,9 @@ type replica struct {
 	mayLagFor    int   // looks, before the engine is left for a peer's results
 	historyLacks error // why the last replay of history failed
 	history      replayer
+	expiry       expiry
+	noRoom       error // why the last snapshot did not fit, if it did not
+	noRoomAt     time.Time
 }
 
 // run returns errCopied, errMended, errUnconfirmed, the store's failure or the context's.
@@ -128,6 +131,7 @@ func (r *replica) advance(ctx context.Context) error {
 			}
 		}
 		r.stranded.Store(false)
+		r.noRoom = nil
 		// The log may not give again what has come from elsewhere, so that is durable before the host is ready.
 		if r.store.Count() > 0 && r.position() > r.store.Durable() {
 			if err := r.store.Sync(); err != nil {
@@ -178,6 +182,8 @@ func (r *replica) bridge(ctx context.Context, pruned bool) error {
 	switch {
 	case !pruned:
 	case r.historyLacks == nil: // an archive host that has just got further
+	case r.noRoom != nil:
+		r.env.SetBroken(fmt.Sprintf("down: %v. History does not give what follows position %d: %v", r.noRoom, p, r.historyLacks))
 	case r.env.Self.Archive:
 		r.env.SetBroken(fmt.Sprintf("down: its archive ends at position %d, and history does not give what follows: %v", p, r.historyLacks))
 	default:
@@ -241,7 +247,7 @@ func (r *replica) watch(ctx context.Context) error {
 		if e == nil {
 			continue
 		}
-		if e.IsCurrent() {
+		if e.IsCurrent() || r.reserve.LacksRoom() {
 			if err := tidy(); err != nil {
 				return err
 			}

@@ -172,6 +172,9 @@ func (r *Relay) tailOld(ctx context.Context, request *protocol.TailRequest) (rep
 				tenures = v.Tenures(after)
 			}
 			page, err := v.Tail(after)
+			if len(page) > 0 {
+				r.loan.isRead.Store(true)
+			}
 			bytes = page.Msgsize()
 			return &protocol.TailReply{Batches: page, End: r.recent.end().Seq, Tenures: tenures}, err
 		})

@@ -55,7 +55,7 @@ func Inspect(env *node.Env) error {
 func (r *Relay) open() error {
 	err := r.move(next, "")
 	if err == nil {
-		err = r.env.FS.RemoveAll(r.path(copied))
+		err = errors.Join(r.env.FS.RemoveAll(r.path(copied)), snapshot.AbandonIfShort(r.env, r.path(copied)))
 	}
 	if err != nil {
 		return fmt.Errorf("replacing the relay's archive: %w", err)
@@ -191,9 +191,10 @@ func (r *Relay) keepSealed(ctx context.Context) error {
 	return nil
 }
 
-// maintain prunes the archive.
+// maintain prunes the archive, and frees the room of a copy that has stopped.
 func (r *Relay) maintain(ctx context.Context) error {
 	for pause := pruneInterval; wait.For(ctx, pause); {
+		r.dropIdleCopy()
 		pause = r.prune(ctx)
 	}
 	return nil
@@ -210,7 +211,7 @@ func (r *Relay) flush(ctx context.Context) error {
 
 // prune drops the eras that are due, and says when to try again.
 func (r *Relay) prune(ctx context.Context) time.Duration {
-	for ctx.Err() == nil && r.mayPrune(ctx) {
+	for ctx.Err() == nil && !r.isLending() && r.mayPrune(ctx) {
 		if err := r.pruneEra(ctx); err != nil {
 			r.env.Log.Warn("the relay keeps more than its retention", "why", err)
 			return 10 * pruneInterval

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"weft.dev/weft/internal/platform/database"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/snapshot"
 	"weft.dev/weft/internal/platform/wait"
@@ -61,6 +62,9 @@ func (r *Relay) copyArchive(ctx context.Context, sources []*peers.Member) bool {
 		if err == nil {
 			err = snapshot.FetchWith(ctx, r.env, sources, r.path(copied), func(p snapshot.Progress) { source = p.Source }, logstore.Verify)
 		}
+		if r.noRoom.Store(nil); database.IsFull(err) {
+			r.noRoom.Store(new("its relay needs another's archive, but " + err.Error()))
+		}
 		if err != nil {
 			r.env.Log.Warn("the relay could not copy an archive", "error", err)
 			break
@@ -74,6 +78,16 @@ func (r *Relay) copyArchive(ctx context.Context, sources []*peers.Member) bool {
 	_ = r.env.FS.RemoveAll(r.path(copied)) // or else the next try does
 	<-r.copying
 	return false
+}
+
+// dropIdleCopy removes an unfinished copy from a disk that is short of room, unless that copy is under way.
+func (r *Relay) dropIdleCopy() {
+	select {
+	case r.copying <- struct{}{}:
+		_ = snapshot.AbandonIfShort(r.env, r.path(copied)) // or else the next look does
+		<-r.copying
+	default:
+	}
 }
 
 // topUp adds to the copy what only the archive in use has, as far as that can be read. It fails unless the copy then reaches a Seq.

@@ -60,6 +60,9 @@ type Relay struct {
 	opened  protocol.Head     // where it ended when it was opened
 	copying chan struct{}     // holds a value while a copy is under way, or waits to be adopted
 
+	noRoom atomic.Pointer[string] // why the last copy did not fit, until the relay gets further
+	loan   loan
+
 	writing, tailing atomic.Int64 // for how long those loops have worked
 
 	stopped chan struct{}
@@ -109,6 +112,9 @@ func (r *Relay) Need(seq uint64) {
 func (r *Relay) notWhole() string {
 	if damage := r.scrubber.Load().Damage(); damage != nil {
 		return fmt.Sprintf("its relay's archive is damaged, and serves what it can until another relay gives a whole copy: %v", damage)
+	}
+	if why := r.noRoom.Load(); why != nil && r.recent.hasGap() {
+		return *why
 	}
 	if end := r.recent.end().Seq; r.recent.hasGap() {
 		return fmt.Sprintf("its relay lacks the log after batch %d, until another relay gives it", end)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -93,6 +94,7 @@ func (t *tailer) fetch(ctx context.Context) error {
 		t.recent.extend(ctx, batches)
 		t.tailing.Add(int64(time.Since(arrived)))
 		t.failures, t.ahead = 0, nil
+		t.noRoom.Store(nil)
 		if reply.End < due {
 			t.failedAt[source] = time.Now()
 		}
@@ -110,7 +112,11 @@ func (t *tailer) fetch(ctx context.Context) error {
 			return errCopied
 		}
 		t.failures, t.ahead = 0, nil
-		wait.For(ctx, time.Second)
+		pause := time.Second
+		if t.noRoom.Load() != nil { // each try has the others make a snapshot
+			pause = longestMendPause
+		}
+		wait.For(ctx, pause)
 	}
 	wait.For(ctx, retryPause)
 	return nil
@@ -178,7 +184,7 @@ func (t *tailer) watchHead(ctx context.Context) {
 				continue
 			}
 			keepsUp = false
-			t.env.SetNotReady(fmt.Sprintf("catching up: at batch %d of %d", seq, head.Seq))
+			t.env.SetNotReady(*cmp.Or(t.noRoom.Load(), new(fmt.Sprintf("catching up: at batch %d of %d", seq, head.Seq))))
 		} else {
 			if behind = 0; !keepsUp {
 				keepsUp = true

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -77,7 +78,10 @@ type sourceError struct{ error }
 
 // Fetch copies the snapshot of the first willing source to dir, which must not
 // exist. It needs only env's FS. progress, if any, is called often, by one
-// goroutine at a time. Whatever the error, calling again goes on where it stopped.
+// goroutine at a time. After an error, calling again goes on where it stopped.
+//
+// A copy that would not leave the disk's floor free is not begun, and one that runs out of room is removed. The next source may have
+// a smaller snapshot. If none fits, database.IsFull is true of the error.
 //
 // dir appears only once the copy has passed database.Verify. If one fails, its source is told, and the next is tried.
 func Fetch(ctx context.Context, env *node.Env, sources []*peers.Member, dir string, progress func(Progress)) error {
@@ -98,8 +102,13 @@ func FetchWith(ctx context.Context, env *node.Env, sources []*peers.Member, dir 
 	}}
 	unfinished := r.loadPlan()
 	var refusals []string
+	var noRoom error
 	attempt := func(source *peers.Member, resumed *plan) (final bool, err error) {
 		err = r.fetch(ctx, source, resumed, dir)
+		if database.IsFull(err) && ctx.Err() == nil {
+			noRoom = err
+			return false, nil
+		}
 		if _, ok := errors.AsType[sourceError](err); !ok || ctx.Err() != nil {
 			return true, err
 		}
@@ -117,11 +126,8 @@ func FetchWith(ctx context.Context, env *node.Env, sources []*peers.Member, dir 
 			return err
 		}
 	}
-	return fmt.Errorf("%w (%s)", ErrNoSource, strings.Join(refusals, "; "))
+	return cmp.Or(noRoom, fmt.Errorf("%w (%s)", ErrNoSource, strings.Join(refusals, "; ")))
 }
-
-// Abandon removes an unfinished copy to dir.
-func Abandon(env *node.Env, dir string) error { return env.FS.RemoveAll(dir + partSuffix) }
 
 type receiver struct {
 	fs      vfs.FS
@@ -145,12 +151,13 @@ func (r *receiver) fetch(ctx context.Context, source *peers.Member, p *plan, dir
 			return sourceError{err}
 		}
 		if err := r.begin(p); err != nil {
-			release(ctx, peer, p) // nobody can resume it, and the source offers only a few at once
-			return err
+			return errors.Join(err, r.giveUp(ctx, peer, p)) // nobody can resume it, and the source offers only a few at once
 		}
 	}
 	r.checked, r.began, r.moved = new(database.Checked), time.Now(), 0
-	if err := r.copyInRounds(ctx, peer, p); err != nil {
+	if err := r.copyInRounds(ctx, peer, p); database.IsFull(err) {
+		return errors.Join(err, r.giveUp(ctx, peer, p))
+	} else if err != nil {
 		if failure, ok := errors.AsType[sourceError](err); ok && rpc.CodeOf(failure.error) == rpc.Failed && ctx.Err() == nil {
 			doubt(ctx, peer, p) // it can't read its own file
 		}

@@ -56,6 +56,9 @@ func (r *receiver) copyInRounds(ctx context.Context, peer *rpc.Peer, p *plan) er
 	for before := int64(math.MaxInt64); ; {
 		missing := r.missing(p)
 		bytes := bytesOf(missing)
+		if err := r.checkRoom(p.Source, bytes); err != nil {
+			return err
+		}
 		if isGaining := bytes <= before/4*3; p.origin() == "" || bytes <= renewAboveBytes || !isGaining {
 			return r.copyFiles(ctx, peer, p.ID, missing)
 		}
