@@ -12,7 +12,7 @@ A snapshot was whole or damaged, and any other answer ended the search.
 A store that can't be opened is *away*. That leads on to the next source, and lets nothing be deleted or set aside.
 - A store is known by its label, or else by the series' turns or the snapshot's layers. A round writes a lost label again.
 - A recovery and a restore try the next snapshot, a host's store, or the genesis, with a warning. If none will do, the error is the store's. A recovery keeps such a snapshot if history confirms its description, since the store may come back.
-- A round only warns of a store other than its present one. `weft backup list` asks each series once, and marks the manifests that are out of reach.
+- A round only warns of an earlier series. At first it went by the address, and a model that tested the fix found that every round then failed after a recovery, which makes the lost store again at the same one. `weft backup list` asks each series once, and marks the manifests that are out of reach.
 - A drop and `weft verify --group` still fail: the first deletes, and the second is meant to show it.
 
 | Other option | Why not |

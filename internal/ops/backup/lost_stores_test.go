@@ -16,6 +16,7 @@ import (
 	"weft.dev/weft/internal/host/upload"
 	"weft.dev/weft/internal/ops/backup"
 	"weft.dev/weft/internal/ops/recovery"
+	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/clocktest"
 	"weft.dev/weft/internal/platform/objects"
 )
@@ -56,6 +57,7 @@ func TestANetworkComesBackThoughItsUploadsAreLost(t *testing.T) {
 			}
 			bringBack(t, r, b)
 			checkSums(t, r, result.Position)
+			mustSucceed(t, b.Keep(t.Context(), r.Dial(certs.Operator), backup.Schedule{}))
 		})
 	}
 }

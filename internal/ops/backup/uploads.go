@@ -134,7 +134,7 @@ func (k *keeper) scrubUpload(ctx context.Context, g entry.Group, position uint64
 	switch file := snapshot.In(uploadFile); {
 	case !snapshot.Exists(): // it has been published or removed meanwhile
 		return nil
-	case errors.Is(err, upload.ErrAway) && k.isOfEarlierStore(snapshot):
+	case errors.Is(err, upload.ErrAway) && k.isOfEarlierSeries(snapshot):
 		k.Log.Warn("an earlier backup can't be checked, and is kept until --keep has passed", "snapshot", snapshot.Path, "error", err)
 		return nil
 	case err != nil:
@@ -151,10 +151,10 @@ func (k *keeper) scrubUpload(ctx context.Context, g entry.Group, position uint64
 	return nil
 }
 
-// isOfEarlierStore reports whether the operator has given another store since a snapshot was uploaded, as after the loss of its own.
-func (k *keeper) isOfEarlierStore(snapshot Folder) bool {
+// isOfEarlierSeries reports whether the uploads have begun anew since a snapshot: in another store, or in one that was made again after a recovery.
+func (k *keeper) isOfEarlierSeries(snapshot Folder) bool {
 	s, err := k.readUpload(snapshot)
-	return err == nil && s.Place.Address != k.Upload
+	return err == nil && s.Place.Series != k.loadPolicy().Place.Series
 }
 
 // upload is snapshot for a backup whose hosts upload. Any number of groups may be at it at once.
