@@ -97,3 +97,9 @@ The only rule that serves the first gives all the gas to every contract that rec
 `TestAnEstimateCoversAFlagThatIsADigitOfTheGas` shows it, and is marked.
 
 Two thresholds of one loop that both lie within 1/1024 of the request's `gas` still pass for dice. A flag is also missed if its place has results that follow the gas too: in another round of one loop, or by a collision among the 16,384 places. That could be mended by keeping every result of a run apart, which are millions. It was not built.
+
+## The rule that gives all the gas, tried
+[The patch](patches/all-gas-if-effects-differ.patch) takes a try for enough only if its writes and logs are exactly those with all the gas, and deletes the judge: 330 lines fewer.
+The marked test then passes. But 8 of the other 14 tests of estimates fail, each for an estimate that is far too high. A contract that only stores its gas gets 16,777,216 in place of 43,104.
+That is the cap of a transaction, so a wallet that adds any margin is refused, and that would be every bundle of ERC-4337. A team's default stake would also hold few such transactions at once.
+That is worse than the bug, so it stays a patch.

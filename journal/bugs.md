@@ -551,6 +551,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [680](bug-680-a-call-waited-with-its-logs.md) | A call waited with megabytes of logs that nothing counted | fixed |
 | [681](bug-681-a-client-paged-the-operator.md) | A client could page the operator by slowing down its own transactions | fixed |
 | [682, 683](bug-682-reads-waited-with-claims.md) | Reads waited with a transaction's claims, and calls with deep stacks, which nothing counted | fixed |
+| [684](bug-684-a-published-deployment.md) | The first team to send a published deployment can stop its wallets | open: [known issue](../docs/known-issues.md) |
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |

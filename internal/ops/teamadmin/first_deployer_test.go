@@ -10,6 +10,7 @@ import (
 
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/lab/known"
 )
 
 // Anybody can call the factory, and the address of its contract is known beforehand.
@@ -33,4 +34,20 @@ func TestTheFirstToCallAFactoryCannotStopItsContractsWallets(t *testing.T) {
 
 	n.change(protocol.TeamChange{Name: "rival", Sponsor: []common.Address{contract}}) // the operator says that it is this team's after all
 	n.refuses(wallet, sign(newSender(), 0, &contract, nil), "this contract's sponsor")
+}
+
+// Its authors have signed the deployment for this chain, and anybody can send those bytes.
+func TestTheFirstToSendAPublishedDeploymentCannotStopItsWallets(t *testing.T) {
+	known.Bug(t, 684).FailsWith("this contract's sponsor")
+	if clocktest.Run(t, TestTheFirstToSendAPublishedDeploymentCannotStopItsWallets) {
+		return
+	}
+	n := start(t)
+	rival := n.dial("http", 0, n.addTeam(protocol.TeamChange{Name: "rival"}))
+	contract := n.runs(rival, sign(newSender(), 0, nil, setter)).ContractAddress
+	if err := rival.Call(nil, "weft_sponsor", contract); err != nil {
+		t.Fatal(err)
+	}
+	n.change(protocol.TeamChange{Name: "rival", GasPerSecond: new(int64(0))})
+	n.runs(n.dial("http", 0, ""), sign(newSender(), 0, &contract, nil))
 }
