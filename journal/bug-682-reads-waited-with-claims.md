@@ -17,10 +17,12 @@ Only `weft_getAttempts` needs claims, and now counts them all before it waits. T
 
 **683.** Nested calls grow a goroutine's stack to about a megabyte, and the collector only halves it each time. Each run now has a goroutine of its own. A pool of them would save growing each new stack, but has to be stopped, and was not built.
 
-**The lists** now take their client's turn to be encoded, as a call's output does. No test shows that: it is a matter of how many encode at once.
+**The lists.** At first each method was given a turn to be encoded. That missed `ots_getBlockTransactions`, and the flood reached 1,432 MiB. Now the server itself has any reply of over 1 MiB wait for one of four turns, two for each client. That flood then held 311 MiB.
+
+After the fixes the saved traces held 275 MiB, which is the client's share, and the deep calls had 56 MiB of stacks.
 
 **Cost.** A goroutine for each run of a call. That was not timed.
 
 **Not mended.** A script whose run waits for state counts as 80 MiB, but its process may have 256 MiB, for up to 5 s. About five can wait at once.
 
-**Tests.** `go test ./internal/gateway/ethapi ./internal/gateway/dryrun -run 'KeepsNoClaims|NoDeepStack'`. Without the fixes 60 reads hold 55 MB, and each call 150 KB of stack after a collection.
+**Tests.** `go test ./internal/gateway/{ethapi,dryrun,jsonrpc} -run 'KeepsNoClaims|NoDeepStack|TakeTurnsToBeEncoded'`. Without the fixes 60 reads hold 55 MB, and each call 150 KB of stack after a collection.

@@ -20,6 +20,8 @@ const (
 	readTimeout = 30 * time.Second
 	// readsAtOnce is how many of a batch's reads run together.
 	readsAtOnce = 32
+	// encodersAtOnce bounds the large replies that package json works on. See share.AwaitEncoder.
+	encodersAtOnce = 4
 	// maxDepth bounds the nesting of a request, which validation follows by recursion.
 	maxDepth = 64
 	// maxParams is more than any method takes.
@@ -58,7 +60,7 @@ type exchange struct {
 func (s *Server) newExchange(name string, from *client, k *socket) *exchange {
 	now := time.Now()
 	arrived := s.pauses.Earliest(now)
-	return &exchange{Server: s, name: name, from: from, socket: k, unread: s.pauses.Unread(now), endTurn: func() {}, effects: effects{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Client: name, Bytes: s.limits.ReplyBytes}}
+	return &exchange{Server: s, name: name, from: from, socket: k, unread: s.pauses.Unread(now), endTurn: func() {}, effects: effects{pauses: &s.pauses, patience: s.api.Patience, arrived: arrived}, budget: share.Budget{Pool: s.heldReplyBytes, Work: s.api.Work, Encoders: s.encoders, Client: name, Bytes: s.limits.ReplyBytes}}
 }
 
 // of gives the exchange a request from hold. The caller must release what is held.

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"weft.dev/weft/internal/gateway/share"
 )
 
 // maxNameBytes is how much of an unknown method's name its error repeats.
@@ -96,6 +98,9 @@ func (ms Methods) call(ctx context.Context, c *call, reply []byte) ([]byte, erro
 		encoded, _ := result.MarshalJSON() // which only turns nil into null
 		reply = append(reply, encoded...)
 	default:
+		if err := share.AwaitEncoder(ctx); err != nil {
+			return nil, coded(err)
+		}
 		encoded, err := json.Marshal(result)
 		if err != nil {
 			return nil, Errorf(Internal, "%v", err)

@@ -87,6 +87,7 @@ type Server struct {
 	pauses                        arrival.Pauses
 	// Replies have a budget of their own, so that slow readers cannot keep requests out.
 	heldBytes, heldReplyBytes *share.Pool
+	encoders                  *share.Turns
 	socketReserve             *reserve
 
 	http        *http.Server
@@ -130,6 +131,7 @@ func NewServer(api API, limits cluster.Limits, log *slog.Logger, metrics promaut
 		backoffs:       share.NewPool(2 * limits.Sends),
 		subscriptions:  share.NewPool(limits.Subscriptions),
 		heldBytes:      share.NewPool(limits.HeldBytes),
+		encoders:       share.NewTurns(encodersAtOnce),
 		heldReplyBytes: share.NewPool(limits.HeldBytes),
 		socketReserve:  newReserve(limits.HeldBytes / 2),
 		calls: metrics.NewCounterVec(prometheus.CounterOpts{

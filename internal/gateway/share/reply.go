@@ -32,10 +32,12 @@ func (LimitError) ErrorCode() int { return -32005 }
 
 // A Budget is the memory for the replies to one request. It is safe for concurrent use.
 type Budget struct {
-	Pool   *Pool
-	Work   *Work // is charged for what Reserve is asked for; it may be nil
-	Client string
-	Bytes  int // the most for all its replies
+	Pool *Pool
+	Work *Work // is charged for what Reserve is asked for; it may be nil
+	// Encoders has the turns of AwaitEncoder; it may be nil.
+	Encoders *Turns
+	Client   string
+	Bytes    int // the most for all its replies
 
 	paged, optional atomic.Int64
 
@@ -132,6 +134,25 @@ func Reserve(ctx context.Context, bytes int) error {
 	r.Budget.mu.Lock()
 	defer r.Budget.mu.Unlock()
 	return r.grow(bytes)
+}
+
+// largeReplyBytes take some milliseconds to encode.
+const largeReplyBytes = 1 << 20
+
+// AwaitEncoder takes a turn, until the context ends, if its reply has reserved much. Package json makes three copies of a reply, of which one is counted.
+// The caller waits for nothing afterwards.
+func AwaitEncoder(ctx context.Context) error {
+	r, ok := ctx.Value(replyKey{}).(*Reply)
+	if !ok || r.Budget.Encoders == nil {
+		return nil
+	}
+	r.Budget.mu.Lock()
+	isLarge := r.bytes > largeReplyBytes
+	r.Budget.mu.Unlock()
+	if !isLarge {
+		return nil
+	}
+	return r.Budget.Encoders.Take(ctx, r.Budget.Client)
 }
 
 // Unreserve gives back all that the context's reply has reserved, for a call that drops what it has built and begins again.

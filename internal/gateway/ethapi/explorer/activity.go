@@ -40,19 +40,16 @@ func (r timedReceipt) MarshalJSON() ([]byte, error) {
 type transactionList struct {
 	Transactions []*ethapi.Transaction `json:"txs"`
 	Receipts     []timedReceipt        `json:"receipts"`
-	jsonBytes    int
 }
 
 func newTransactionList() transactionList {
-	return transactionList{Transactions: []*ethapi.Transaction{}, Receipts: []timedReceipt{}}
+	return transactionList{[]*ethapi.Transaction{}, []timedReceipt{}}
 }
 
 func (l *transactionList) add(ctx context.Context, b *ethapi.Backend, s *protocol.Summary, outcome *entry.Outcome) error {
-	bytes := bareTransactionBytes + 2*len(s.Raw) + ethapi.BareReceiptBytes + 2*len(outcome.Output) + ethapi.LogsBytes(outcome.Logs)
-	if err := share.Reserve(ctx, bytes); err != nil {
+	if err := share.Reserve(ctx, bareTransactionBytes+2*len(s.Raw)+ethapi.BareReceiptBytes+2*len(outcome.Output)+ethapi.LogsBytes(outcome.Logs)); err != nil {
 		return err
 	}
-	l.jsonBytes += bytes
 	described, err := ethapi.NewTransaction(s.Raw, s.Sender, &s.Place)
 	if err != nil {
 		return err
@@ -109,10 +106,7 @@ func (w weft) GetTransactionsByAddress(ctx context.Context, address common.Addre
 	for i := 0; err == nil && i < len(found.Transactions); i++ {
 		err = page.add(ctx, w.Backend, &found.Transactions[i], found.Receipts[i])
 	}
-	if err != nil {
-		return nil, err
-	}
-	return page, w.AwaitEncoding(ctx, page.jsonBytes)
+	return page, err
 }
 
 type transferPage struct {
@@ -163,10 +157,7 @@ func (o ots) SearchTransactionsBefore(ctx context.Context, address common.Addres
 	if isAll && len(list.Transactions) == 0 {
 		err = o.Chain.CheckOwn(0)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return &otsPage{list, block == 0, isAll && !o.Chain.HasOldChain()}, o.AwaitEncoding(ctx, list.jsonBytes)
+	return &otsPage{list, block == 0, isAll && !o.Chain.HasOldChain()}, err
 }
 
 // SearchTransactionsAfter returns the oldest that touched an address after a block.
@@ -189,12 +180,9 @@ func (o ots) SearchTransactionsAfter(ctx context.Context, address common.Address
 	}
 	search.First, search.NewestFirst = first, false
 	list, isAll, err := o.wholeBlocks(ctx, search, int(size))
-	if err != nil {
-		return nil, err
-	}
 	slices.Reverse(list.Transactions)
 	slices.Reverse(list.Receipts)
-	return &otsPage{list, isAll, block == 0}, o.AwaitEncoding(ctx, list.jsonBytes)
+	return &otsPage{list, isAll, block == 0}, err
 }
 
 // searchThrough returns a search up to the end of a block, newest first. It waits for that end, since Otterscan goes on from the next block.

@@ -167,7 +167,7 @@ func (o ots) GetTransactionError(ctx context.Context, hash common.Hash) (hexutil
 	if found.Outcome.Verdict == entry.Committed || !found.MayHaveReverted() {
 		return nil, nil
 	}
-	return found.Outcome.Output, o.AwaitEncoding(ctx, 2*len(found.Outcome.Output))
+	return found.Outcome.Output, nil
 }
 
 type creation struct {
