@@ -14,7 +14,7 @@ To see whether a test guards its rule, we took the rule out with `go test -overl
 | `TestEveryRunIsMatched…` | **Equal again, for settlements that come with their entries:** `TestEverySettlementIsComparedAndNoneDiffers` also demands that no second run is asked for. **Open for late ones.** A host that had to look them up compared 216 of 221, since it gives up on the log after 3 s, and looks after 4. A settlement that comes after a ruling is still dropped. To compare it, a host would have to keep each such result's digest and fetch the settlement. Two machines have agreed on that result, and history compares its receipt |
 | `TestAHostNoticesAWrongInput…` | **Replaced in part.** `TestAHostRaisesTheAlarmIfASettledInputDiffersFromItsStore` takes a whole host as far as the metric that pages, and `TestEveryRunIsMatched…` demands that it stays at 0. The old test also demanded an objection to the settlement's gateway. There is none now, since two runs had that input, and the host's store is the likelier culprit |
 | 13 of 19 planted bugs; `TestPlantedWait` | **Open.** Each needs a scenario that exposes it for certain, and many runs on quiet cores to show that |
-| `TestTwoSlowReplicasHoldWorkBack` | **Open** |
+| `TestTwoSlowReplicasHoldWorkBack` | **In part.** In `TestTwoSlowReplicasComeBackWithinSecondsOfTheLog`, two real hosts can run a third of the load, and must come back within 3 s of the log while it goes on. It fails if they can take neither results nor outcomes from the third. It does not bound their worst lag: see below |
 | The judge | **Open.** `-strict` fails on known bugs and on a busy machine, so in CI it would fail by chance |
 | The simulation | **The first is strict again.** "Settlement without inputs" counts only while the host still holds the entry for its settlement. 20 of the seeds 1 to 24 reach it. The late settlement and the three scripts are left |
 | Steady calls' order | Left: the promise itself is weaker, and the test keeps it |
@@ -25,7 +25,7 @@ To see whether a test guards its rule, we took the rule out with `go test -overl
 | The pool's flood; a gap of 100; bug 318's chain | Not changed here. They go with the pool's fixes |
 | `peak-faults` | **Checked, by one more command.** A victim may be on any machine, so none can tell alone. Each prints what it aims at and what it hits, and `promises.sh struck` fails if a fault hit nothing anywhere. That was tried only on made-up output |
 | The race detector | **Open.** Runs on the real clock under the detector would depend on speed |
-| Tests moved to the fake clock | **Open** |
+| Tests moved to the fake clock | **Open.** `Rig.SlowDown` now lets a host's runs take time, and one test uses it. The statements that it reaches were not counted |
 | Marks and skips | See below |
 
 ### Marks and skips
@@ -44,6 +44,17 @@ To see whether a test guards its rule, we took the rule out with `go test -overl
 | The state tests | Still skip without their archive, which is not ours to commit | |
 
 A marked test that skips, as 453's does without git's history, used to count as a pass. Its mark now skips too.
+
+### The lag of two slow replicas
+The load is 190 entries a second, and a slow host makes one run at a time. Times are the fake clock's.
+
+| Try | Result |
+|---|---|
+| Runs of 50 ms, and a lag of at most 5 s | It failed at once. The slow hosts copied the third's results after 4 s, and then stood still for over 5. An engine starts 64 runs at once, so the old and the new one's may have taken 6.4 s |
+| Runs of 15 ms, and the same bound | It failed in 1 run of 13. In 12 more runs of 16 s, the worst lag was 4.5 s, and it did not grow |
+
+Those runs show why no bound near 5 s is certain. **The fast host lags too, by about 1.5 s,** and says so. Nobody copies a host that lags, so the slow ones must wait for a moment at which it does not.
+By reading, it waits a round of 600 ms for each slow host that still tells of recent runs. That was not changed, and not tried on real processes.
 
 ## Failed by chance
 

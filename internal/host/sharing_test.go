@@ -57,6 +57,32 @@ func TestReplicasDoWithoutARunnerThatTellsThemNothingOrNonsense(t *testing.T) {
 	r.Check()
 }
 
+// Gateways hold work back only for a group's fastest host. The slow ones can run a third of the entries,
+// so by themselves they would be over 5 s behind after 8, and ever more from then on.
+func TestTwoSlowReplicasComeBackWithinSecondsOfTheLog(t *testing.T) {
+	if clocktest.Run(t, TestTwoSlowReplicasComeBackWithinSecondsOfTheLog) {
+		return
+	}
+	const runTime, before, mostLag = 15 * time.Millisecond, 8 * time.Second, 3 * time.Second
+	r := hosttest.New(t, 1, longRetention)
+	slow := replicas[:2] // the first is the one that gateways prefer
+	for _, name := range slow {
+		r.SlowDown(name, runTime)
+	}
+	time.Sleep(before)
+	if couldRun := entry.Position(before / runTime); r.Last() < 2*couldRun {
+		t.Fatalf("setting up: the log has only %d entries, of which a slow host can run %d", r.Last(), couldRun)
+	}
+	for _, name := range slow {
+		r.Until(name+" is seconds behind, and no more", func() bool {
+			end := r.Last()
+			time.Sleep(mostLag)
+			return stockAt(t, r, name, 0).Stored >= end
+		})
+	}
+	r.Check()
+}
+
 func TestAllReplicasOfAnIdleLogGoOnGivingWitnesses(t *testing.T) {
 	if clocktest.Run(t, TestAllReplicasOfAnIdleLogGoOnGivingWitnesses) {
 		return

@@ -38,6 +38,7 @@ import (
 	"weft.dev/weft/internal/platform/node/nodetest"
 	"weft.dev/weft/internal/platform/peers"
 	"weft.dev/weft/internal/platform/rpc"
+	"weft.dev/weft/internal/platform/wait"
 	"weft.dev/weft/internal/relay"
 	"weft.dev/weft/internal/sequencer"
 	"weft.dev/weft/internal/sequencer/mover"
@@ -61,6 +62,7 @@ type Rig struct {
 
 	unquestioned sync.Map // of hosts' names
 	miscomputing sync.Map // of hosts' names
+	runTimes     sync.Map // of durations, by hosts' names
 	isEased      atomic.Bool
 
 	mu      sync.Mutex
@@ -289,8 +291,17 @@ func (r *Rig) Miscompute(name string) (mend func()) {
 	return func() { r.miscomputing.Delete(name) }
 }
 
+// SlowDown has a host make one run at a time from now on, each of which takes so long.
+func (r *Rig) SlowDown(name string, runTime time.Duration) { r.runTimes.Store(name, runTime) }
+
 func (r *Rig) hostRole(name string) node.Role {
+	var core wait.Mutex
 	spoil := func(_ *entry.Entry, result *evm.Result) {
+		if runTime, isSlow := r.runTimes.Load(name); isSlow {
+			core.Lock()
+			time.Sleep(runTime.(time.Duration))
+			core.Unlock()
+		}
 		_, isWrong := r.miscomputing.Load(name)
 		if i := slices.IndexFunc(result.Accesses, func(a evm.Access) bool { return a.After != a.Before && a.Key.Kind == entry.Storage }); isWrong && i >= 0 {
 			result.Accesses[i].After[0] = 0xba
