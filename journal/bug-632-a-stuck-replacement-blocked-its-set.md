@@ -29,5 +29,5 @@ A group with no host to copy from still waits, since another replacement could d
 
 ## Tests
 `TestAReplacementThatNeverGetsReadyIsGivenUp`, `TestASlowCopyIsNotGivenUp`, and `TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull` in `host`.
-`TestEverySetReachesItsSizeOnceFaultsStop` aims half of its faults at repairs, leaves some of them in place, and then demands every set whole within an hour. `-seeds` gives it more seeds.
+`TestEverySetReachesItsSizeOnceFaultsStop` aims half of its faults at repairs, leaves some of them in place, and then demands every set whole within an hour. It passed with `-seeds 1000`. With the earlier waits put back, four of its first ten seeds fail.
 `TestManyCopiesThatEndAtOnceAreTakenUpAFewAtATime` held its copies still, which now ends them, so they creep instead.
