@@ -8,4 +8,6 @@ A store without a label now counts if its objects name the log or its past, and 
 
 An empty or missing bucket is filled again, but only with `--first-recovery`: the bucket was the one place that would show another recovery, and the address may be wrong. `--until-gap` could have been the answer, but it also gives up whatever follows a gap.
 
-The test is `TestANetworkComesBackThoughHistorysBucketIsLost`.
+A model that tested the fix found the next step refused. History asks for a drop of the blocks that were lost, and prunes nothing until then, but manifests from before the loss still claimed those blocks. A drop now passes over a manifest from which history leads to no time at all. To move its need past the gap would not have done: a drop keeps five seconds more, which are in the gap. `weft backup list` does not read history, and so still shows such a manifest.
+
+The tests are `TestANetworkComesBackThoughHistorysBucketIsLost` and `TestAManifestWhoseHistoryIsGoneHoldsNoDropUp`.

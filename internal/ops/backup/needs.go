@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"weft.dev/weft/internal/history/catalog"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/platform/peers"
 )
@@ -66,9 +67,34 @@ func (b *Backup) Needs(ctx context.Context, net *peers.Network) (Need, error) {
 	need := Need{first, l.Head.Block + 1 - min(l.Head.Block, sinceTeams), unsaved}
 	kept, err := b.Manifests(id)
 	for _, m := range kept {
+		if b.isBeyondRescue(ctx, id, sealed, m) {
+			b.Log.Warn("history has lost what an earlier backup needs, so nothing is kept for that", "time", m.Time.UTC())
+			continue
+		}
+		if gap, isGap := errors.AsType[*GapError](CheckWhole(sealed, m.NeedsAfter)); isGap && gap.first == m.NeedsAfter+1 {
+			m.NeedsAfter = gap.before.First - 1 // it can do without those
+		}
 		need.After, need.FromBlock = min(need.After, m.NeedsAfter), min(need.FromBlock, m.Block+1)
 	}
 	return need, err
+}
+
+// isBeyondRescue reports whether history leads from a manifest to no time at all, not even to its own.
+func (b *Backup) isBeyondRescue(ctx context.Context, id Identity, sealed *catalog.Catalog, m Manifest) bool {
+	hasItsBlock := sealed.Has(m.Block)
+	if isUnlinked := sealed.GapFrom(m.Block+1).Last > 0; isUnlinked && !hasItsBlock {
+		return true
+	} else if CheckWhole(sealed, m.NeedsAfter) == nil {
+		return false
+	}
+	l := b.KeptLedger(id, m.Block)
+	for g, position := range m.Snapshots {
+		_, err := CheckGroupFrom(ctx, sealed, l, g, entry.Position(position))
+		if gap, isGap := errors.AsType[*GapError](err); isGap && (gap.first <= m.Position || !hasItsBlock) {
+			return true
+		}
+	}
+	return false
 }
 
 // lastUsable returns the position of a group's last whole snapshot that history has passed and confirms.

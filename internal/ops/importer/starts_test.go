@@ -221,3 +221,25 @@ func TestAnImportComesBackFromItsStateBeforeAnyTransaction(t *testing.T) {
 		n.round()
 	})
 }
+
+// Bug 608. Until lost blocks are given up, history is not ready, and nothing is pruned.
+func TestAManifestWhoseHistoryIsGoneHoldsNoDropUp(t *testing.T) {
+	if clocktest.Run(t, TestAManifestWhoseHistoryIsGoneHoldsNoDropUp) {
+		return
+	}
+	n := newNetwork(t, 2, objectstest.Bucket(t))
+	b := n.newBackup()
+	check(b.Keep(t.Context(), n.Dial(certs.Operator), backup.Schedule{Keep: time.Hour}))
+	n.round()
+	outlastMargin()
+	gone := n.dropAll()
+	outlastMargin()
+	n.round()
+	n.backUp(b)
+	second := must(b.Manifests(must(b.Identity())))[1]
+	outlastMargin()
+	n.backUp(b)
+	if kept := n.dropAll(b); kept < gone || kept > second.Block {
+		t.Errorf("history begins at block %d, the second manifest is of block %d, and a drop keeps the blocks from %d on", gone, second.Block, kept)
+	}
+}
