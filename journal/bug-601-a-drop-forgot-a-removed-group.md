@@ -19,6 +19,8 @@ The drop went by the running network's groups, and the recovery by the backup's 
 | Have a drop read the backup's list of nodes too | With the second, a group that the ledger shows empty needs nothing, whatever that list says |
 | Give the empty group new hosts | Their digests cover every result since the genesis, which nothing has any more |
 
+At first the second also removed an empty group that has an archive host, and its old state with it, even if the uploads' store was merely not mounted. A model that tested the fix found that. Such a group can't be removed, so it needs a start as before.
+
 The second reads the segments after the ledger once more, and only where the recovery would have failed.
 
 ## Test

@@ -146,6 +146,12 @@ func TestABackupOutlivesTheRemovalOfAGroupAndADrop(t *testing.T) {
 				t.Fatalf("the drop keeps the blocks from %d on", kept)
 			}
 			left := n.leave()
+			b.Cluster = new(*n.File)
+			b.Cluster.Nodes = append(slices.Clone(n.File.Nodes), cluster.Node{Name: "archive", Role: cluster.Host, Group: g, Archive: true})
+			if _, err := recovery.Run(t.Context(), b, left); err == nil || !strings.Contains(err.Error(), "history lacks positions") {
+				t.Fatalf("with an archive host in the empty group, the recovery gave %v", err)
+			}
+			b.Cluster = n.File
 			must(recovery.Run(t.Context(), b, left)) // it may be repeated
 			if result := n.recoverAndStart(b, left); !slices.Equal(result.RemovedGroups, []entry.Group{g}) {
 				t.Errorf("the recovery is %+v", result)

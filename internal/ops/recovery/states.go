@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/host"
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/host/upload"
+	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/ledger"
 	"weft.dev/weft/internal/ops/backup"
@@ -64,7 +65,10 @@ func (p *plan) checkStarts(ctx context.Context) (entry.Position, error) {
 	atEnd := sync.OnceValues(func() (*ledger.Ledger, error) { return p.ledgerAtEnd(ctx) })
 	for _, g := range p.groups() {
 		s, err := p.startOf(ctx, g)
-		if _, isGap := errors.AsType[*backup.GapError](err); isGap || errors.Is(err, backup.ErrUnlinked) || errors.Is(err, upload.ErrAway) {
+		_, isGap := errors.AsType[*backup.GapError](err)
+		hasNoStart := isGap || errors.Is(err, backup.ErrUnlinked) || errors.Is(err, upload.ErrAway)
+		hasArchive := slices.ContainsFunc(p.listed.Nodes, func(n cluster.Node) bool { return n.Archive && n.Group == g })
+		if hasNoStart && !hasArchive { // an archive host still serves an empty group's old state
 			if l, unread := atEnd(); unread == nil && !slices.Contains(backup.Occupied(p.Cluster, l), g) {
 				p.emptied = append(p.emptied, g)
 				continue
