@@ -53,6 +53,12 @@ The withdrawals are a new field of a map, which a gateway of release 4 skips. It
 
 [Bug 150](bug-150-a-missing-nonce.md#a-gaps-patience-is-its-senders) has the gaps that waited for 60 s.
 
+## Two regressions
+A model that tested the fix on real processes found both within twenty minutes, with no fault.
+
+- **A transaction ran 21 blocks after its deadline.** A withdrawn copy without one stayed in its pool, and a resend with a deadline revived it as it was. A request that renews an ended wish now brings its own deadline and key. An earlier one that is still open with another deadline gets "unknown". The same held for a copy that a paused gateway was about to drop. `TestAResendOfAWithdrawnCopyHasItsOwnDeadline`.
+- **Two rivals had each other refused.** Their prices were within 10%, and their resends crossed. Each gateway called the later one underpriced, and so withdrew the other's original. That refusal depends on the order of arrival, so it now withdraws nothing, and becomes "unknown" while another gateway has a copy. `TestAResendThatIsUnderpricedElsewhereLeavesItsOriginal`. My first test crossed two resends, and passed without the fix, since that needs a race.
+
 ## Cost
 None for a transaction that is not refused. A copy that another gateway would have run in its turn is now refused with the first.
 

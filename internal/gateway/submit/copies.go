@@ -90,7 +90,7 @@ func (p *Pipeline) giveAnswer(c *call) {
 		return
 	}
 	q := copyQuestion{hash: c.result.Tx.Hash}
-	if refusal.Message != protocol.Withdrawn.Message { // or two gateways could end each other's resends in turn
+	if refusal.Withdraws() {
 		q.withdrawal = protocol.Withdrawal{IsSet: true, Client: c.Client, Retry: refusal.Retry}
 	}
 	q.done = func(other elsewhere) {

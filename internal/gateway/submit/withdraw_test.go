@@ -63,6 +63,33 @@ func TestNoCopyAtAnotherGatewayRunsAfterARefusalForAGap(t *testing.T) {
 	}
 }
 
+// Each gateway has one of two rivals, and takes the other's resend for underpriced. If that withdrew the original, two resends that cross would end both.
+func TestAResendThatIsUnderpricedElsewhereLeavesItsOriginal(t *testing.T) {
+	if clocktest.Run(t, TestAResendThatIsUnderpricedElsewhereLeavesItsOriginal) {
+		return
+	}
+	p, other, _ := startPair(t)
+	key, _ := crypto.GenerateKey()
+	sign := func(nonce uint64, price int64) []byte {
+		fields := &types.LegacyTx{Nonce: nonce, To: new(addressIn(0)), Gas: 100_000, GasPrice: big.NewInt(price)}
+		raw, _ := types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(cluster.DevChainID)), fields).MarshalBinary()
+		return raw
+	}
+	ctx, x, y := t.Context(), sign(1, 100), sign(1, 105)
+	first := sendAside(ctx, p, x)
+	sendAside(ctx, other, y)
+	time.Sleep(time.Second)
+	if _, err := other.Send(ctx, x); err == nil || !strings.Contains(err.Error(), "another gateway has a copy of it, and here: replacement transaction underpriced") {
+		t.Errorf("the resend got %v", err)
+	}
+	if _, err := p.Send(ctx, sign(0, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-first; err != nil && !strings.Contains(err.Error(), "nonce too low") {
+		t.Errorf("the original got %v", err)
+	}
+}
+
 func TestAForwardedResendIsNotRefusedWhileItsOwnGatewayMayRunIt(t *testing.T) {
 	if clocktest.Run(t, TestAForwardedResendIsNotRefusedWhileItsOwnGatewayMayRunIt) {
 		return

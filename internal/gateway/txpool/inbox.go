@@ -96,7 +96,11 @@ func (p *Pool) awaitStored(r *Request, s *stored) {
 		p.room.AddStored(&s.client.footprint, requestBytes)
 	}
 	r.stored = s
-	p.addWaiter(&s.waiters, r)
+	if p.addWaiter(&s.waiters, r) {
+		if p.revive(&s.waiters, r); r.Client == s.client.name {
+			s.key = r.Key
+		}
+	}
 }
 
 func (p *Pool) leaveStored(r *Request) {

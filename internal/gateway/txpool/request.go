@@ -194,12 +194,15 @@ func (p *Pool) waitersOf(hash common.Hash) *waiters {
 	return nil
 }
 
-func (p *Pool) addWaiter(w *waiters, r *Request) {
+// addWaiter reports whether the request renews a wish that had ended.
+func (p *Pool) addWaiter(w *waiters, r *Request) (renews bool) {
 	r.place, w.requests = len(w.requests), append(w.requests, r)
+	hadEnded := w.wish.hasEnded()
 	w.wish.renew(r)
 	if r.deadline > 0 {
 		p.deadlines.add(r)
 	}
+	return hadEnded && !w.wish.hasEnded()
 }
 
 func (w *waiters) abandon(r *Request) {
@@ -213,7 +216,11 @@ func (w *waiters) abandon(r *Request) {
 
 func (p *Pool) attach(r *Request, j *job) {
 	r.Tx, r.job = j.tx, j // only one copy of its bytes is counted
-	p.addWaiter(&j.waiters, r)
+	if p.addWaiter(&j.waiters, r) && j.exposure == unsent {
+		if p.revive(&j.waiters, r); r.Client == j.client.name {
+			j.key = r.Key
+		}
+	}
 }
 
 // Abandon answers a request with an error, unless it has been answered. The transaction goes on.

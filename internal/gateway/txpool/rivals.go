@@ -62,7 +62,7 @@ const (
 
 // canRun reports whether a job is known to pass all that admit asks of it. Otherwise it begins a trial, if one is due, whose end has the rivals judged again.
 func (p *Pool) canRun(j *job) bool {
-	if !p.isContending(j) || !p.isInTime(j) || j.wish.isRefused() || j.isWithdrawn() || p.hasTooManyVoids(j) {
+	if !p.isContending(j) || !p.isInTime(j) || j.wish.hasEnded() || p.hasTooManyVoids(j) {
 		return false
 	} else if j.charge != nil { // it has been admitted
 		return true

@@ -1,6 +1,7 @@
 package txpool
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type withdrawal struct {
 }
 
 func (w *wish) isWithdrawn() bool { return w.withdrawal.at != 0 && w.madeAt <= w.withdrawal.at }
+
+func (w *wish) hasEnded() bool { return w.isWithdrawn() || w.isRefused() }
 
 func (j *job) isWithdrawn() bool { return j.exposure == unsent && j.wish.isWithdrawn() }
 
@@ -58,6 +61,21 @@ func (p *Pool) mayWithdraw(j *job, w withdrawal) bool {
 	}
 	hasRoom := j.footprint.Staying > 0 || p.room.AdmitsStaying(&j.client.footprint)
 	return j.state.isIdle() && (!hasRoom || j.waitsForCapacity())
+}
+
+var errSuperseded = errors.New("another gateway has refused a copy, and it has since been sent again with another deadline")
+
+// revive has a transaction whose wish had ended go on as the submission of the request that has renewed it.
+// The earlier requests share its answer if they have its deadline. Any other would outlive that: see expire.
+func (p *Pool) revive(w *waiters, r *Request) {
+	w.runBy = r.RunBy
+	for _, earlier := range slices.Clone(w.requests) {
+		if earlier.asker == "" && earlier.RunBy != r.RunBy {
+			w.abandon(earlier)
+			earlier.stored = nil
+			p.answer(earlier, Result{Tx: earlier.Tx}, errSuperseded)
+		}
+	}
 }
 
 // mayRun is Shards.MayRun for what this shard has now.

@@ -1,6 +1,7 @@
 package txpool_test
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -76,6 +77,31 @@ func TestAWithdrawnCopyRunsOnlyIfItIsSentAgain(t *testing.T) {
 	n.isLeftEmpty()
 }
 
+func TestAResendOfAWithdrawnCopyHasItsOwnDeadline(t *testing.T) {
+	for name, isAbandoned := range map[string]bool{"the copy's request is open": false, "it has timed out": true} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, setup{})
+			g, a := n.gateways[0], n.newAccount()
+			first := g.take(a.into(0, 1))
+			if n.pass(promptly); isAbandoned {
+				g.Abandon(&first.request, context.DeadlineExceeded)
+			}
+			if !g.withdraws(first.tx, "client", false) {
+				t.Fatal("it was not withdrawn")
+			}
+			n.step()
+			resent := g.takeBy(n.inBlocks(5), first.tx)
+			n.pass(2500 * ms)
+			g.take(a.into(0, 0)).runs(promptly)
+			resent.isRefused(promptly, "deadline passed")
+			if !first.answered || first.err == nil {
+				t.Errorf("the withdrawn request got %v", first.err)
+			}
+			n.isLeftEmpty()
+		})
+	}
+}
+
 func TestAWithdrawnCopyStillGetsItsOwnRefusal(t *testing.T) {
 	n := start(t, setup{})
 	g := n.gateways[0]
@@ -132,7 +158,7 @@ func (h *hedger) try(g *gateway) {
 		refusal, isRefused := errors.AsType[*protocol.Refusal](err)
 		for _, other := range h.n.gateways {
 			if isRefused && other != g {
-				withdrawal := protocol.Withdrawal{IsSet: refusal != protocol.Withdrawn, Client: "flooder", Retry: refusal.Retry}
+				withdrawal := protocol.Withdrawal{IsSet: refusal.Withdraws(), Client: "flooder", Retry: refusal.Retry}
 				other.Shards().MayRun([]common.Hash{h.tx.Hash}, []protocol.Withdrawal{withdrawal}, func(mayRun []bool) { isRefused = isRefused && !mayRun[0] })
 			}
 		}

@@ -10,7 +10,9 @@ import (
 // The waits that can last for long are broken off here.
 
 // isPastDeadline reports whether the log has passed a job's deadline, as far as it has been heard.
-func (l *Lane) isPastDeadline(j *job) bool { return j.Deadline.HasPassed(l.log.Head.Block, l.log.Head.Time) }
+func (l *Lane) isPastDeadline(j *job) bool {
+	return j.Deadline.HasPassed(l.log.Head.Block, l.log.Head.Time)
+}
 
 func (l *Lane) sweepDeadlines() {
 	r := &l.reserved

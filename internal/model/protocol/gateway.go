@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -37,6 +38,13 @@ var Postponed = &Refusal{Message: "too many of this client's transactions are un
 // Withdrawn is for a copy that a Withdrawal has ended.
 var Withdrawn = &Refusal{Message: "another gateway has refused a copy of this transaction: try again later", Retry: true}
 
+// Withdraws reports whether a refusal is to end its client's copies at other gateways. It goes by the words, which are all that a forwarded one has.
+//
+// Two gateways could otherwise end each other's jobs: by turns, for copies that are withdrawn, or at once, for rivals that came to them in different orders.
+func (r *Refusal) Withdraws() bool {
+	return r.Message != Withdrawn.Message && !strings.HasPrefix(r.Message, underpriced)
+}
+
 // RefuseFull explains Full.
 func RefuseFull() *Refusal {
 	return &Refusal{Message: "the network takes no new transactions until it has room for them again", Retry: true}
@@ -57,9 +65,11 @@ func RefuseReplaced(by common.Hash) *Refusal {
 	return &Refusal{Message: fmt.Sprintf("replaced: transaction %v has the same nonce and a higher price", by)}
 }
 
+const underpriced = "replacement transaction underpriced"
+
 // RefuseUnderpriced begins with go-ethereum's words.
 func RefuseUnderpriced(waiting common.Hash) *Refusal {
-	return &Refusal{Message: fmt.Sprintf("replacement transaction underpriced: transaction %v waits with the same nonce. Raise both the fee cap and the tip by 10%%", waiting)}
+	return &Refusal{Message: fmt.Sprintf(underpriced+": transaction %v waits with the same nonce. Raise both the fee cap and the tip by 10%%", waiting)}
 }
 
 // RefuseUsedNonce explains NonceUsed in go-ethereum's words, which clients match on.
