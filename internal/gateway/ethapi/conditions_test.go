@@ -30,6 +30,10 @@ func (p *refusingPipeline) Receive(_ context.Context, _ []byte, _ time.Duration,
 	done(txpool.Result{Tx: new(evm.Tx)}, p.err)
 }
 
+func (p *refusingPipeline) ReceiveLatched(ctx context.Context, raw []byte, wait time.Duration, runBy entry.Deadline, _ *txpool.Latch, done func(txpool.Result, error)) {
+	p.Receive(ctx, raw, wait, runBy, done)
+}
+
 // sendBothWays returns the words of the two methods that take conditions.
 func (p *refusingPipeline) sendBothWays(t *testing.T, conditions string) (words []string) {
 	api, err := New(&cluster.File{}, nil, nil, p, nil, promauto.With(nil)).API()

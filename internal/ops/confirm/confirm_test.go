@@ -130,6 +130,7 @@ func TestConfirmingTheTimeSaysWhatHasKeptItWaiting(t *testing.T) {
 		return
 	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 1})
+	c.DoubtsLogEnd = true
 	env, operator := c.Start("sequencer-0", idle), c.Dial(certs.Operator)
 	refuse := func(context.Context, *protocol.Answer) error {
 		return rpc.Errorf(rpc.NotReady, "it needs certs/ca.key")
