@@ -191,7 +191,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [The reviews and checks of the first release](review.md)
 - [The check of the promises on version 2](checks-of-version-2.md), and of the tests that changed.
 - [The check of the promises on version 3](checks-of-version-3.md), with the cause of each failure.
-- [What testers tried and found](testers.md) after the second release, and [what the fixes cost](the-cost-of-version-3.md).
+- [What testers tried and found](testers.md) after the second release, with the [open faults that have no test](testers.md#open-and-not-yet-among-the-known-issues), and [what the fixes cost](the-cost-of-version-3.md).
 - [Checks that were loosened](loosened-checks.md), [the later ones](tests-that-were-loosened.md), and which are strict again.
 - [A second reading](second-reading.md) of the tests that changed after `48af630c`, and whether those on the fake clock still fail without their fixes.
 - [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.

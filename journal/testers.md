@@ -163,6 +163,40 @@ Leads:
 
 Not tried: the scenario `shuttle`, a real bucket, and any rate above 700 transactions a second.
 
+## On `cb4b4296`, the fourth release, and the fixes after it
+
+These testers shared eight cores, often with a load average of over 70. So they could judge answers, but no wait. What held was mostly run once.
+
+| Part | Found | Held |
+|---|---|---|
+| Two lanes, reservations, the brake and deadlines | [701](bug-701-a-deadline-in-the-lane.md) | 24,977 submissions amid 34 faults, replayed on go-ethereum. Only 30 to 70 ran a second, and the checker was not tried on a planted bug. A nonce that an earlier tester had reported as run twice did not show again |
+| Clients after imports and recoveries | [700](bug-700-a-forwarded-resend-is-refused.md), [706](bug-706-a-tokens-transfers-vanished.md) | Streams, lists, traces, logs and proofs after an import, two recoveries and the removal of a group. 2,758 forwarded sends. 947 proofs in the Solidity verifier. Ponder's backfill of 1,688 events |
+| Upgrades, hung disks and alerts | [702](bug-702-a-hung-log-stopped-its-node.md), [703](bug-703-a-repeated-recovery-charged-twice.md), [704](bug-704-an-old-recovery-took-a-newer-log.md), [705](bug-705-an-upgrade-shut-weft-up-out.md) | The rolling upgrade from the real binary under load, and the way back. Teams and a deadline across `--until`. 80 kills of `weft restore`. Four alerts fired on a real Prometheus |
+| The new withdrawals | Two regressions, on the page of [582](bug-582-hedged-sends-are-never-refused.md) | |
+| The new fixes of backups | What was left of [607](bug-607-a-lost-store-of-uploads.md) and [608](bug-608-a-lost-bucket-of-history.md), and a regression of [601](bug-601-a-drop-forgot-a-removed-group.md) that cost a group its archive hosts | |
+
+Leads that were seen:
+- After each recovery, a lone restored sequencer asked for `weft confirm`, and said that its machine had restarted, which it had not.
+- After a recovery that lacked blocks 1 to 539, history's log named a gap up to 722, though it served the blocks from 540 on.
+- A gateway that has just started calls its peers non-members until it has heard the leader, and they log that as an error. It should say that it is not ready.
+- With no fault, "keys keep changing" came as "unknown" and never as a refusal, about ten times. The repeated offer after 2 s in the lane makes a job ambiguous, so a client that obeys resends for ever.
+- One search had 11 reservations in 50 s, in two runs, and 4 in another. They may start again at the shortest when its job is returned.
+- `WeftBackupOverdue` vanishes while all history nodes are away.
+
+Leads that were only read:
+- A gateway that hears that a saved transaction has not expired forgets its deadline, unless it has adopted it.
+- A transaction in an inbox is not checked against its deadline.
+- `weft up` opens a node's log under the launcher's lock, so a node that ends on a hung disk may block the control socket.
+- `WeftHistoryBehind` and `WeftGroupBehind` take a minimum, so one stuck node's old value may hide them.
+- `weft backup list` calls a manifest whole though history no longer leads on from it.
+- `cast run` probably runs an expired transaction of the same block as if it had been in time.
+
+Not tried:
+- Quarantine in the unchanged program, since no ordinary fault causes a wrong run. Forwarded sends that expire once saved were reached only once.
+- Ponder's realtime mode; `forge script` and fork tests after an import; teams' rates on streams; the stream and lists after a recovery with three sequencers or a bucket.
+- A hung shared store or backup folder; vouchers and delegations across `--until`; the upgrade with lane, relay, forerunner and archive nodes.
+- Whether `weft restart` tells two releases apart, since both builds called themselves `dev`.
+
 ## Is no fix possible?
 
 Readers who had written none of them checked the arguments on the pages of the open losses and wrong answers. Those of 4, 33, 86, 107, 147, 177, 266, 313 and 325 are sound.
@@ -176,7 +210,7 @@ The nine fixes that the first reader proposed have been built. So have most of t
 
 ## Leads
 
-Seen, but not traced or not mended:
+The newest are [above](#on-cb4b4296-the-fourth-release-and-the-fixes-after-it). Of the older ones, these were seen, but not traced or not mended:
 - Ponder stays behind if it reads state for each event.
 - With seed 75 of the simulation with old disks, a gateway waited 31 s for a predicted block.
 - One restart of a relay in 89 held sends up for 9.5 s.
@@ -185,7 +219,7 @@ Seen, but not traced or not mended:
 - While a drop keeps a damaged segment (484), a new backup fails on it, though it does not need it (seen once).
 - On half a core and under the race detector, a console never got an answer from any of 400 nodes.
 - State that is cleared at one gateway gives no room at once at another, so a team at its quota is refused there.
-- Under overload with resends, three in four refusals became "unknown", since another gateway had a copy.
+- Under overload with resends, three in four refusals became "unknown", since another gateway had a copy. That was bug [582](bug-582-hedged-sends-are-never-refused.md).
 - After a drop of history, a resend of a dropped transaction is told to "send the same bytes again", apparently for ever. That was [bug 536](bug-536-a-resend-after-a-drop.md).
 - Estimating a call of 2.3 million gas that records `gasleft()` timed out twice on a busy machine.
 - After the fix of 456, a call of 4,000 moving keys took 14 s, against 9 s before (one run, on busy cores).
@@ -208,5 +242,45 @@ Not tried: loss of power during a restore.
 
 ## Open, and not yet among the known issues
 
-These limits and residues are on their bugs' pages, but have no marked test yet: what 177 never exposes, what is left of 32 and 185, and 517.
+A model collected these from the journal and the manual. None has a marked test. Several were seen on earlier builds and not tried since, and some were only read.
+
+| Possible losses, wrong answers and leaks | Where |
+|---|---|
+| A tester reported a nonce that ran twice, in one run of six. It blamed its script, and kept no record | This page |
+| On starved cores, the judge saw saved transactions that had not run, and pending nonces that were too high. It could not tell slow from lost | [Several lanes](several-lanes.md), [checks of the new path](checks-of-the-new-path.md) |
+| After an upgrade and forced copies, a wrong old result can count as checked | [361](bug-361-a-replica-copied-unconfirmed-results.md) |
+| At a start, Raft logs of the first two releases confirm each other, though all may have lost the same record | [414](bug-414-damage-is-taken-for-the-logs-end.md) |
+| Over about 20,000 tx/s, history's store outgrows its scrub, so damage can go unseen | [History at 100,000](history-at-100000.md) |
+| A second, equal payment can report success: by `eth_sendRawTransactionSync` with a cached nonce, or with two processes under one gateway's name | [533](bug-533-a-second-equal-payment.md), [549](bug-549-already-known-too-soon.md) |
+| A recovery ends the old log without having read uploaded snapshots. With reused addresses or old stores, it can take the wrong cluster file or fork. It can bring back wrong credits or old vouchers | [553](bug-553-another-networks-cluster-file.md), [542](bug-542-a-recovery-lost-old-state.md) |
+| A clone of a backup's whole disk that runs first deletes the original's old layers | [574](bug-574-copies-of-a-backup-swept-each-other.md) |
+| One key can sign both sides of a fork, if vows are lost or one side removes most history nodes | [Checkpoints](checkpoints.md) |
+| Only a new authority revokes `ca.key`. Metrics' tokens travel in the clear, and a trusted proxy may pass on plain keys | [174](bug-174-the-authority-cannot-be-revoked.md), [537](bug-537-the-ops-port-named-teams.md), [538](bug-538-keys-in-the-clear.md) |
+| Clients' tracers in JavaScript run as the gateway's user, with 256 MiB each outside its budgets | [Bundlers](bundlers.md) |
+
+| Stops and collapses | Where |
+|---|---|
+| After faults at 30,000 tx/s, an idle network drained 22,000 transactions at 800 a second. Not traced | [The target's runs](the-targets-runs.md) |
+| Offered 90,000 tx/s, 400 groups carried 21,388 | [The results](../docs/results.md) |
+| Beside busy neighbours, the rate fell to a quarter. Not traced | [Against the third release](against-the-third-release.md) |
+| With 1,200 hosts, a dead lane and a dead group, unrelated calls go at 25 entries a second | [Hosts without settlements](hosts-without-settlements.md) |
+| Fast growth can take a group down despite its reserve. A full disk that can't reserve room can crash a node | [Full disks](full-disks.md), [258](bug-258-pebble-on-a-full-disk.md) |
+| In tests, the pool or the lane has looped and taken 7 to 90 GB. One such retry was never identified | [The fake clock](fake-clock.md), [456](bug-456-a-slow-run-passed-for-silence.md) |
+| A lone archive deletes a whole second copy of a damaged segment, and two damaged archives are never joined | [Breaking the later fixes](breaking-the-later-fixes.md) |
+| A backup can fail, or write no manifest, if a part of an import is lost or it is killed often | [Breaking the merge](breaking-the-merge.md) |
+| A follower that returns gets 16 MB at once, which can depose the leader | [The merge's tests](the-merges-tests.md) |
+| A dead history node is never healed | [Machines and healing](machines-and-healing.md) |
+
+| Waits and refusals | Where |
+|---|---|
+| While a paused group's backlog drains, other clients' p99 reaches 300 to 630 ms | [Shocks](shocks.md) |
+| Waits of 5 to 54 s under faults, mostly on crowded cores. Healthy lanes are passed over | [517](bug-517-waits-that-were-not-traced.md), [32](bug-32-a-recomputation-that-cannot-finish.md), [185](bug-185-a-healthy-lane-is-passed.md) |
+| Resends and receipts wait 2 s while hosts' disks hang | [The check of the faster design](check-of-the-faster-design.md) |
+| A cold mint with round trips of 20 ms had a p99 of up to 6.9 s | [The lane's waste](the-lanes-waste.md) |
+| A step in the load fills a lane on one core | [640](bug-640-a-backlog-takes-the-lane.md) |
+| A lane may go on reserving keys for a transaction that has ended elsewhere | [701](bug-701-a-deadline-in-the-lane.md) |
+| Of two rivals neither runs, if the replacement expires | [573](bug-573-a-replacement-that-cannot-run.md) |
+| Refusals for a client's logs, and for credits that are late | [Weakened promises](weakened-promises.md) |
+
+[Tests that failed without a traced cause](tests-that-were-loosened.md) may hide more. What 177 never exposes is on its page.
 What is left of 60 is bug 302. What is left of 1 and 258 breaks no promise, by one reader's account.

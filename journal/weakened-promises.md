@@ -51,3 +51,21 @@ None has its old strength back. Each already had its step.
 | 28 | Each block has one more log, and future or backward ranges are errors | Tools that test blooms miss no log, and no future block passes for empty |
 | 29 | `logIndex` and system transactions have new forms | Indexers take them |
 | 30 | Two replicas on a machine need a flag, and malformed cluster files are refused | Neither mistake goes unnoticed |
+
+## Narrowed by the fourth release
+
+A model compared the manuals of `48af630c` and `cb4b4296`. These promises had been narrowed or dropped. The verdicts are from reading too.
+
+| The promise | Why it went | Verdict |
+|---|---|---|
+| Backlogs drain, sends end, and a gap is refused in 5 s | Bug 582 | Back. The check of the promises has yet to show it on quiet cores |
+| A first send gets its hash | Bug 549 | Back. A copy still may not, while a gateway is silent |
+| A pause gets nothing refused | Bug 642 | Back, within the limits, and but for bug 318 |
+| A recovery can be repeated with late survivors | Bug 552 | Back, unless version 4 made the lost recovery |
+| Adjacent releases run together | The fourth release needed a stop | Back |
+| Only the overloaded flow waits | Others' p99 of 300 to 630 ms | In the manual again, and **not kept** |
+| A backlog does not make each transaction more expensive | Bugs 72, 581 and 640 | **Open** |
+| Exactly one of two rivals runs | The replacement may expire | **Open** |
+| A recovery first reads all that it needs | It only lists uploaded snapshots | **Open** |
+| A lone host runs old results again | Bug 565 | **Open** |
+| A removed node is refused | Bug 173 | **Open** |
