@@ -816,3 +816,4 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | Asking again and again for a transaction that had read 7,500 slots took others' p99 to 2.6 s | Each lookup had a sequencer's relay send the whole entry, and counted as one call. It is now charged by its claims | `go test ./internal/gateway/chain -run TestALookupIsCharged` |
 | Past the ceiling, with clients that resend, the rate fell to a sixth and stayed there | [Five causes](overload.md), among them early nonces that went round and round, and resends that waited behind each other at another gateway | `go test ./internal/gateway/txpool -run 'TestAResendElsewhere\|TestNoncesFarAhead\|TestNoncesBehind'` |
 | A lane that had been paused spoiled its own chain when it woke | It submitted what it had been offered before, which another lane had run meanwhile | `go test ./internal/gateway/txpool -run TestALaneThatWakes` |
+| [731](bug-731-a-starting-gateway-called-its-peers-strangers.md) | A gateway that had just started told its peers that they were not on the list | fixed |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,7 +127,9 @@ func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 	}
 	c := nodetest.New(t, cluster.Shape{Gateways: 3})
 	gateway := c.Start("gateway-0", idle)
+	var served atomic.Bool
 	protocol.Offer.Handle(gateway.Server, func(context.Context, *protocol.OfferRequest) (*protocol.None, error) {
+		served.Store(true)
 		return &protocol.None{}, nil
 	})
 	kept, removed := c.Dial("gateway-1").Member("gateway-0").Peer, c.Dial("gateway-2").Member("gateway-0").Peer
@@ -134,8 +137,10 @@ func TestAGatewayThatWasDownLetsNoRemovedNodeIn(t *testing.T) {
 		_, err := protocol.Offer.Call(t.Context(), from, &protocol.OfferRequest{})
 		return err
 	}
-	if err := offer(removed); rpc.CodeOf(err) != rpc.NotMember {
-		t.Fatalf("before the gateway has heard from the log, got %v", err)
+	for _, from := range []*rpc.Peer{kept, removed} { // it can't tell them apart yet
+		if err := offer(from); rpc.CodeOf(err) != rpc.NotReady || served.Load() {
+			t.Fatalf("before the gateway has heard from the log, got %v, and it has served the call: %v", err, served.Load())
+		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(c.File.Nodes), func(n cluster.Node) bool { return n.Name == "gateway-2" })
 	if err := c.Start("sequencer-0", idle).Learn(&protocol.Roster{Log: 1, Version: 1, Nodes: rest}); err != nil {

@@ -104,7 +104,7 @@ func (k *Keeper) useRoster(r protocol.Roster) {
 // its callers first makes sure that none was removed while it was down.
 func (k *Keeper) admitMembers() {
 	if TrustsSenders(k.Self.Role) && !k.heard {
-		k.Server.SetMembers([]cluster.Node{k.Self})
+		k.Server.AwaitMembers(k.Self)
 	} else {
 		k.Server.SetMembers(outOfQuarantine(&k.current))
 	}

@@ -73,18 +73,30 @@ type admission struct {
 	// OldestOperator is the lowest serial number of an operator's certificate that has not been revoked: see certs.Revoked.
 	OldestOperator atomic.Uint64
 
-	members atomic.Pointer[map[string]cluster.Role]
+	members atomic.Pointer[memberList]
 	rules   atomic.Uint32
 	lease   atomic.Pointer[func(cluster.Role) error]
 }
 
+// A memberList says which nodes may call, and what the others are told.
+type memberList struct {
+	roles map[string]cluster.Role
+	// isAwaited means that the node does not know its list yet, so it can't call anybody a stranger.
+	isAwaited bool
+}
+
 // SetMembers refuses, from now on, all callers but the operator and these nodes, on open connections too.
 func (a *admission) SetMembers(nodes []cluster.Node) {
-	members := make(map[string]cluster.Role, len(nodes))
+	roles := make(map[string]cluster.Role, len(nodes))
 	for _, n := range nodes {
-		members[n.Name] = n.Role
+		roles[n.Name] = n.Role
 	}
-	a.members.Store(&members)
+	a.members.Store(&memberList{roles: roles})
+}
+
+// AwaitMembers answers NotReady to all callers but the operator and the node itself, until SetMembers.
+func (a *admission) AwaitMembers(self cluster.Node) {
+	a.members.Store(&memberList{roles: map[string]cluster.Role{self.Name: self.Role}, isAwaited: true})
 }
 
 // RequireRules refuses, from now on, callers that do not know this version of the log's rules.
@@ -108,7 +120,10 @@ func (a *admission) checkLease(c *caller) error {
 
 // admit is asked before a call runs, and again before its reply leaves.
 func (a *admission) admit(c *caller, anyCertificate bool) error {
-	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && (*members)[c.name] != c.role {
+	if members := a.members.Load(); members != nil && !anyCertificate && c.role != cluster.Operator && members.roles[c.name] != c.role {
+		if members.isAwaited {
+			return Errorf(NotReady, "this node has yet to hear the list of nodes since it started")
+		}
 		return Errorf(NotMember, "%s %s is not on this node's list of nodes, or is in quarantine", c.role, c.name)
 	}
 	if c.role == cluster.Operator && certs.Revoked(c.serial, a.OldestOperator.Load()) {
