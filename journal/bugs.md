@@ -817,3 +817,4 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | Past the ceiling, with clients that resend, the rate fell to a sixth and stayed there | [Five causes](overload.md), among them early nonces that went round and round, and resends that waited behind each other at another gateway | `go test ./internal/gateway/txpool -run 'TestAResendElsewhere\|TestNoncesFarAhead\|TestNoncesBehind'` |
 | A lane that had been paused spoiled its own chain when it woke | It submitted what it had been offered before, which another lane had run meanwhile | `go test ./internal/gateway/txpool -run TestALaneThatWakes` |
 | [731](bug-731-a-starting-gateway-called-its-peers-strangers.md) | A gateway that had just started told its peers that they were not on the list | fixed |
+| [730](bug-730-a-split-ended-the-old-state.md) | A split ended the old state of half of a group's contracts, and miscounted replicas | fixed |

@@ -120,7 +120,10 @@ func (e *Editor) regroup(ctx context.Context, command string, dryRun bool, plan 
 	} else if r, err = e.planRegrouping(ctx, command, plan); err != nil {
 		return fmt.Errorf("refused: %w", err)
 	}
-	hosts, err := e.planHosts(now, r.Adds)
+	hosts, err := e.planHosts(now, r)
+	if err == nil && !dryRun {
+		err = e.checkAuthority(hosts)
+	}
 	if err != nil {
 		return fmt.Errorf("refused: %w", err)
 	}
@@ -168,29 +171,15 @@ func (e *Editor) planRegrouping(ctx context.Context, command string, plan func(*
 	return r, err
 }
 
-// planHosts returns the hosts of those groups that have none yet.
-func (e *Editor) planHosts(now *protocol.FleetReply, groups []entry.Group) (hosts []cluster.Node, err error) {
-	plan := planOf(now, e.askHosts())
-	for _, g := range groups {
-		for i := 0; i < e.File.Shape().Replicas && len(e.network.Hosts(g)) == 0; i++ {
-			n := cluster.Node{Role: cluster.Host, Group: g}
-			if e.dev != nil {
-				n.Name = fmt.Sprintf("host-%d-%d", g, i)
-			} else if n, err = plan.Place(n); err != nil {
-				return nil, fmt.Errorf(`%w: see "weft machine list"`, err)
-			}
-			hosts = append(hosts, n)
-		}
-	}
-	return hosts, nil
-}
-
 func (e *Editor) printRegrouping(r *protocol.Regrouping, hosts []cluster.Node) {
 	for _, n := range hosts {
 		fmt.Fprintf(e.out, "Group %d gets %s on %s.\n", n.Group, n.Name, cmp.Or(n.Machine(), "this machine"))
 	}
 	for _, m := range r.Moves {
 		fmt.Fprintf(e.out, "Group %d gives group %d %v%s.\n", m.From, m.To, m.Range, m.About)
+	}
+	for _, g := range unarchivedTakers(r.Moves, slices.Concat(e.File.Nodes, hosts)) {
+		fmt.Fprintf(e.out, "Group %d has no archive host, so it will not keep the old state of what it takes. Add one with \"weft node add --archive\".\n", g)
 	}
 	for _, g := range r.Removes {
 		fmt.Fprintf(e.out, "Group %d is removed once it has been empty for the retention, %v.\n", g, e.File.Retention())

@@ -153,9 +153,8 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 	if err := e.place(request.Add, leaving); err != nil {
 		return err
 	}
-	// A node that is on the list but can't be given a certificate would be of no use.
-	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil && slices.ContainsFunc(request.Add, e.needsAuthority) {
-		return fmt.Errorf("adding a node needs the authority's key: %w", err)
+	if err := e.checkAuthority(request.Add); err != nil {
+		return err
 	}
 	before := e.File.Nodes
 	for _, n := range request.Add {
@@ -187,6 +186,14 @@ func (e *Editor) add(ctx context.Context, request *protocol.ChangeRequest, leavi
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// checkAuthority refuses nodes that can't be given a certificate. They would be of no use on the list.
+func (e *Editor) checkAuthority(nodes []cluster.Node) error {
+	if _, err := os.Stat(filepath.Join(certs.Beside(e.path), "ca.key")); err != nil && slices.ContainsFunc(nodes, e.needsAuthority) {
+		return fmt.Errorf("adding a node needs the authority's key: %w", err)
 	}
 	return nil
 }
