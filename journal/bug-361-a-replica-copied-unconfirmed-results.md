@@ -2,7 +2,7 @@
 
 **Fixed,** first for results and [then for snapshots](#the-second-fix-a-copy-abstains-until-it-has-run-the-entries). A developer of another design for the hosts found it there, and a test then showed it in this one.
 
-[A host now stores only what two runs agree on](two-runs-at-hosts.md), so only [the last section](#with-two-runs) describes today's code.
+[A host now stores only what two runs agree on](two-runs-at-hosts.md), so only the sections from [there](#with-two-runs) on describe today's code. [One case is open](#the-two-cases-that-were-left).
 
 ## How it showed
 One host has a wrong result, the second is away, and the third returns from behind. The third copied the wrong result, and from then on voted for it.
@@ -59,3 +59,20 @@ That change deleted both fixes, as every new result rests on two runs. [A second
 The second engine did not come back, which leaves two things weaker. If the source, its forced copy and a right host meet, all three stop until the operator empties a disk. And if both replicas had to copy a wrong host, the result counts as checked, so a restore does not run it again: see [bug 565](bug-565-what-two-runs-do-not-catch.md).
 
 The tests are in `internal/host/copies_test.go`. All but the last, which is about voting again, failed without the fix.
+
+## The two cases that were left
+Both were reproduced on the fake clock, and not on real processes.
+
+**The tie is fixed.** A host that has only copied the results sets its store aside and computes them, which is what the operator had to order. It does so only if
+- a replica that votes has the same tally for all that was copied, so those results are not lost with the copy;
+- that replica is disputed too, so it gives no second copy;
+- the log or history can build the store from nothing. Otherwise the three still wait for the operator, as they must.
+
+`TestAWrongHostItsCopyAndARightHostNeedNoOperator` failed without that: the wrong host and the right one were still tied after 30 s.
+Our first version of the test passed without any fix, because the log refuted the planted result. A result of the third release has no agreed settlement, so the test now hides those.
+
+We did not bring back the second engine. It would be quicker than a rebuild, but is much code for stores that only an early release has written.
+The cost is a rebuild, even of a copy that was right, which counts in `weft_host_diverged_total`. The group is down until it ends.
+
+**Two copies of a wrong host are open.** `TestAWrongResultIsFoundThoughBothReplicasHadToCopyIt` is marked: all three call the result checked, and serve it.
+Nothing differs, so nothing starts a rebuild. To leave the result unchecked would end the group's comparisons, and finds nothing either. A fix must run the copied entries again from history while the host serves. That was not tried.

@@ -359,7 +359,7 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 | [353](bug-353-a-catalogs-marker.md) | A loss of power during a start could leave a database that does not open | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
-| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | fixed |
+| [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | fixed, unless every replica had to copy an early release's wrong result |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
 | [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |

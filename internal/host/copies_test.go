@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"weft.dev/weft/internal/host/store"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/clocktest"
+	"weft.dev/weft/lab/known"
 )
 
 // These are bug 361's tests. The wrong result is one that an earlier release has stored, on one run.
@@ -157,5 +159,50 @@ func TestCopiesVoteAgainOnceNoReplicaIsLeftThatCouldDiffer(t *testing.T) {
 			stock := stockAt(t, r, name, r.Last())
 			return !stock.Abstains && !stock.Unchecked
 		})
+	}
+}
+
+// expectPutRight starts the replicas again with the whole log, from which each could compute what it has copied.
+// The log has no agreed settlement of such a result, so a comparison with it shows nothing.
+func expectPutRight(t *testing.T, r *hosttest.Rig, symptom string) {
+	for _, name := range replicas[1:] {
+		r.LaunchBehind(name, &hosttest.Censor{ThirdRelease: true})
+	}
+	time.Sleep(30 * time.Second)
+	if r.Metric(first, "weft_host_diverged_total") == 0 {
+		t.Fatalf("%s: the wrong host keeps its store. It says %q, and the second %q", symptom, r.Env(first).NotReady(), r.Env(second).NotReady())
+	}
+	r.Check()
+}
+
+func TestAWrongResultIsFoundThoughBothReplicasHadToCopyIt(t *testing.T) {
+	known.Bug(t, 361).FailsWith(`all count it as checked: the wrong host keeps its store`)
+	if clocktest.Run(t, TestAWrongResultIsFoundThoughBothReplicasHadToCopyIt) {
+		return
+	}
+	r := aloneAndWrong(t)
+	startStranded(t, r, true)
+	r.SetFS(second, vfs.NewMem())
+	r.StartBehind(second, &hosttest.Censor{PrunedThrough: r.Last()})
+	time.Sleep(10 * time.Second) // in which the three compare
+	symptom := "it is still unchecked"
+	if !slices.ContainsFunc(replicas, func(name string) bool { return stockAt(t, r, name, r.Last()).Unchecked }) {
+		symptom = "all count it as checked"
+	}
+	r.Stop(second)
+	r.Stop(third)
+	expectPutRight(t, r, symptom)
+}
+
+func TestAWrongHostItsCopyAndARightHostNeedNoOperator(t *testing.T) {
+	if clocktest.Run(t, TestAWrongHostItsCopyAndARightHostNeedNoOperator) {
+		return
+	}
+	r := aloneAndWrong(t)
+	startStranded(t, r, true)
+	r.Stop(third)
+	expectPutRight(t, r, "the tie stays")
+	if r.Metric(second, "weft_host_diverged_total") > 0 {
+		t.Error("the right host gave up its state")
 	}
 }

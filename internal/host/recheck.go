@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -48,7 +49,8 @@ func (r *replica) recheckIfAlone(ctx context.Context) {
 }
 
 // endDispute lets the wrong one of two tied hosts find its own fault. A store that the log refutes is given up once another can be built.
-func (r *replica) endDispute(ctx context.Context) {
+// So is a mere copy of a tied host's results: by computing them, its host gets the vote that ends the tie.
+func (r *replica) endDispute(ctx context.Context, replicas []peer) {
 	if end := r.position(); r.recheck.refuted == nil && r.recheck.tiedAt != end {
 		r.recheck.tiedAt = end
 		if r.link(ctx) == nil { // or the log says nothing of this store
@@ -56,9 +58,21 @@ func (r *replica) endDispute(ctx context.Context) {
 		}
 		r.env.SetNotReady(errDisputed.Error())
 	}
-	if r.recheck.refuted != nil && (r.canStartOver(ctx, nil) || r.historyIsWhole(ctx)) {
-		r.store.Condemn(r.recheck.refuted)
+	why := r.recheck.refuted
+	if why == nil && r.store.Abstains(r.position()) && slices.ContainsFunc(replicas, r.isTiedSource) {
+		why = errTiedCopy
 	}
+	if why != nil && (r.canStartOver(ctx, nil) || r.historyIsWhole(ctx)) {
+		r.store.Condemn(why)
+	}
+}
+
+var errTiedCopy = errors.New("it has only copied the results on which two replicas differ, and must compute them to end the tie")
+
+// isTiedSource reports whether a peer votes for all that this host has copied, so those results outlive the copy.
+// It must be disputed too, since it then gives no second copy.
+func (r *replica) isTiedSource(p peer) bool {
+	return p.Disputed && !p.Abstains && !p.differs && p.At >= r.store.Checks().Copied
 }
 
 // recheckNewest disputes the store if the log refutes one of its newest results. It passes over those that it can't compare in time.

@@ -104,7 +104,7 @@ func (r *replica) advance(ctx context.Context) error {
 		peers := r.seekVote(ctx, patience)
 		if r.noteVoters(peers); r.disputed.Load() {
 			r.env.SetNotReady(errDisputed.Error())
-			r.endDispute(ctx)
+			r.endDispute(ctx, peers)
 			wait.For(ctx, watchEvery/4)
 			continue
 		}
