@@ -30,4 +30,4 @@ A split of an archived group takes more hosts, and `ca.key`. A group with an arc
 
 ## Tests
 `TestANewGroupGetsHostsLikeThoseOfTheOthers` got the wrong numbers in 8 of its 10 cases without the fix.
-`TestOldStateIsStillKeptAfterASplit` reads a moved contract's old state on real processes. We had feared that the new archive host would wait for ever after a drop of history. It does not.
+`TestOldStateIsStillKeptAfterASplit` reads a moved contract's old state on real processes, and got "pruned" when the new group had no archive host. We had feared that the new archive host would wait for ever after a drop of history. It does not.
