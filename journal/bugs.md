@@ -817,4 +817,7 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | Past the ceiling, with clients that resend, the rate fell to a sixth and stayed there | [Five causes](overload.md), among them early nonces that went round and round, and resends that waited behind each other at another gateway | `go test ./internal/gateway/txpool -run 'TestAResendElsewhere\|TestNoncesFarAhead\|TestNoncesBehind'` |
 | A lane that had been paused spoiled its own chain when it woke | It submitted what it had been offered before, which another lane had run meanwhile | `go test ./internal/gateway/txpool -run TestALaneThatWakes` |
 | [731](bug-731-a-starting-gateway-called-its-peers-strangers.md) | A gateway that had just started told its peers that they were not on the list | fixed |
+| [740](bug-740-a-new-host-made-its-group-full.md) | A new host whose copy did not fit took results instead, and made its group full | fixed |
+| [741](bug-741-a-drain-waited-for-a-host-at-its-floor.md) | A drain waited for ever for a replacement at its floor | fixed |
+| [742](bug-742-a-given-up-copy-blocks-the-healing.md) | A given-up replacement's folder takes the only room, and blocks the healing | open |
 | [730](bug-730-a-split-ended-the-old-state.md) | A split ended the old state of half of a group's contracts, and miscounted replicas | fixed |

@@ -25,7 +25,9 @@ const (
 	noRoomPause = 15 * time.Second
 )
 
-// catchUp brings the store close to the furthest peer's, or returns errCopied.
+var errNoRoomToBegin = errors.New("the disk has no room for the group's state")
+
+// catchUp brings the store close to the furthest peer's, or returns errCopied or errNoRoomToBegin.
 // If no peer is of use it does nothing, which leaves the log.
 // A peer with unchecked results is of use only if the host can't compute them itself, since the copy costs it its vote.
 func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
@@ -55,6 +57,10 @@ func (r *replica) catchUp(ctx context.Context, replicas []peer) error {
 	if !slices.ContainsFunc(replicas, r.worthApplying) {
 		if err := r.copyFrom(ctx, replicas); err != nil {
 			return err
+		}
+		// To build the same state from results would only fill the disk. An archive host's snapshot says nothing of that state's size.
+		if disk := r.env.Disk(); r.noRoom != nil && r.store.Count() == 0 && !replicas[0].Archive && disk.Free < disk.Reserve(0) {
+			return errNoRoomToBegin
 		}
 	}
 	return r.applyFromAny(ctx, replicas)

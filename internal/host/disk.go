@@ -71,6 +71,7 @@ func (h *host) useStore(ctx context.Context, copied bool) error {
 		return errors.Join(err, s.Close())
 	}
 	if _, started := s.Position(); !started {
+		h.isNew.Store(true)
 		err = r.begin(ctx)
 	}
 	h.folders.NoteStart(s.Oldest())

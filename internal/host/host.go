@@ -42,6 +42,8 @@ type host struct {
 	replica atomic.Pointer[replica] // nil while no store is open
 	engines *engine.Series
 	relays  *relaychoice.Watcher
+	// isNew says that the host has begun an empty store, and has not reached the log's end since.
+	isNew atomic.Bool
 	// misled is set once a store has been set aside. It may have been a copy, so its source is no longer preferred.
 	misled bool
 	// damage is what broke a store that is to be opened again.

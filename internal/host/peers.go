@@ -35,7 +35,7 @@ func (h *host) stock(_ context.Context, request *protocol.StockRequest) (_ *prot
 	reply := &protocol.StockReply{
 		Oldest: r.store.Oldest(), Stored: r.position(), Results: r.store.Count(),
 		DiskBytes: r.store.DiskBytes(), Disputed: r.disputed.Load(), Stranded: r.stranded.Load(), Damaged: r.scrubber.Damage() != nil,
-		Lags: r.lags.Load(), LacksRoom: h.reserve.LacksRoom(),
+		Lags: r.lags.Load(), LacksRoom: h.reserve.LacksRoom() && !h.isNew.Load(),
 	}
 	reply.At = min(max(request.At, reply.Oldest), reply.Stored)
 	reply.Unchecked, reply.Abstains = !r.store.IsChecked(), r.store.Abstains(reply.At)

@@ -115,6 +115,10 @@ func (r *replica) advance(ctx context.Context) error {
 		if errors.Is(err, errUnlinked) {
 			wait.For(ctx, askAgainEvery)
 			continue
+		} else if errors.Is(err, errNoRoomToBegin) && r.store.Err() == nil {
+			r.env.SetNotReady(r.noRoom.Error())
+			wait.For(ctx, watchEvery)
+			continue
 		} else if err != nil {
 			return err
 		}
@@ -246,6 +250,9 @@ func (r *replica) watch(ctx context.Context) error {
 		e := r.engines.Running()
 		if e == nil {
 			continue
+		}
+		if e.IsCurrent() {
+			r.isNew.Store(false)
 		}
 		if e.IsCurrent() || r.reserve.LacksRoom() {
 			if err := tidy(); err != nil {

@@ -31,7 +31,7 @@ func (h *host) storeBytes() uint64 {
 // lackRoom is for a host that lacks room itself.
 func (h *host) lackRoom(ctx context.Context) []bool {
 	own := &protocol.StockReply{LacksRoom: true}
-	if r := h.replica.Load(); r != nil {
+	if r := h.replica.Load(); r != nil && !h.isNew.Load() { // a part of the state counts as none
 		own.Stored = r.position()
 	}
 	stocks := []*protocol.StockReply{own}

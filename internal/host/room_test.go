@@ -124,3 +124,33 @@ func TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull(t *testing.T) {
 		t.Fatalf("the leader says %+v: %v", reply, err)
 	}
 }
+
+// Bug 740. The copy fits, but only within the reserve.
+func TestANewHostCountsTowardsAFullGroupOnlyOnceItHasCaughtUp(t *testing.T) {
+	if clocktest.Run(t, TestANewHostCountsTowardsAFullGroupOnlyOnceItHasCaughtUp) {
+		return
+	}
+	for name, prunedThrough := range map[string]entry.Position{"it catches up": 0, "it does not": entry.Forever} {
+		t.Run(name, func(t *testing.T) {
+			r := hosttest.New(t, 1, longRetention)
+			r.Stop(second)
+			r.Stop(third)
+			r.Run(50)
+			r.Rest()
+			disk := &measuredDisk{FS: vfs.NewMem()}
+			disk.leave(withinReserve)
+			r.SetFS(third, disk)
+			censor := &hosttest.Censor{PrunedThrough: prunedThrough}
+			r.LaunchBehind(third, censor)
+			time.Sleep(10 * time.Second)
+			health, err := protocol.Health.Call(t.Context(), r.Operator.Member(third).Peer, &protocol.None{})
+			if err != nil || !health.LacksRoom || health.Position == 0 {
+				t.Fatalf("the new host says %+v: %v", health, err)
+			}
+			stock, err := protocol.Stock.Call(t.Context(), r.Operator.Member(third).Peer, &protocol.StockRequest{})
+			if counts := prunedThrough == 0; err != nil || stock.LacksRoom != counts || censor.ToldFull.Load() != counts {
+				t.Fatalf("it calls its group full: %v. It tells its replicas %+v: %v", censor.ToldFull.Load(), stock, err)
+			}
+		})
+	}
+}

@@ -30,6 +30,8 @@ type Censor struct {
 	KeepsSums bool
 	// ThirdRelease has looked-up entries and their settlements seem to be from before two runs had to agree.
 	ThirdRelease bool
+	// ToldFull is set once the host has called its group full, which is not passed on.
+	ToldFull atomic.Bool
 }
 
 // WithoutEntries returns one with Entries set. Its host can't compare its store with the log.
@@ -120,6 +122,10 @@ func (r *Rig) LaunchBehind(name string, c *Censor) *rpc.Server {
 	})
 	protocol.Latest.Handle(server, func(ctx context.Context, request *protocol.None) (*protocol.Head, error) {
 		return protocol.Latest.Call(ctx, relay.Peer, request)
+	})
+	protocol.TellFull.Handle(server, func(context.Context, *protocol.None) (*protocol.None, error) {
+		c.ToldFull.Store(true)
+		return &protocol.None{}, nil
 	})
 	protocol.Code.Handle(server, func(ctx context.Context, request *protocol.CodeRequest) (*protocol.CodeReply, error) {
 		return protocol.Code.Call(ctx, relay.Peer, request)

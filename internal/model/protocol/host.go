@@ -310,7 +310,7 @@ type StockReply struct {
 	Stranded       bool // the log no longer reaches back to Stored
 	Lags           bool // it follows the log, but is a second or more behind
 	Damaged        bool // so it gives no snapshot
-	LacksRoom      bool // its disk is within its reserve
+	LacksRoom      bool // its disk is within its reserve, and it is no new host that has yet to catch up
 	Unchecked      bool // some of its results may rest on one run
 	Abstains       bool // it has copied such results, so Tally may only repeat another host's
 

@@ -43,3 +43,24 @@ func TestANodeCountsAsAnHeirOnlyWhileItsOldNodeMustGo(t *testing.T) {
 		}
 	}
 }
+
+// Bug 741.
+func TestAnHeirWithinItsReserveIsStuckUnlessItGetsFurther(t *testing.T) {
+	var furthest headway
+	for _, step := range []struct {
+		what    string
+		reply   protocol.HealthReply
+		isStuck bool
+	}{
+		{"has room, and shows nothing", protocol.HealthReply{FreeBytes: 1 << 29}, false},
+		{"copies within its reserve", protocol.HealthReply{FreeBytes: 1 << 26, LacksRoom: true, Progress: 0.5}, false},
+		{"begins its copy again", protocol.HealthReply{FreeBytes: 1 << 26, LacksRoom: true, Progress: 0.1}, true},
+		{"replays within its reserve", protocol.HealthReply{FreeBytes: 1 << 26, LacksRoom: true, Position: 7}, false},
+		{"stands at its floor", protocol.HealthReply{FreeBytes: 1 << 25, LacksRoom: true, Position: 7}, true},
+		{"is no host, and has no byte left", protocol.HealthReply{Position: 8}, true},
+	} {
+		if step.reply.DiskBytes = 1 << 30; furthest.isStuck(&step.reply) != step.isStuck {
+			t.Errorf("an heir that %s: want stuck to be %v", step.what, step.isStuck)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
 	"weft.dev/weft/internal/platform/durable"
 	"weft.dev/weft/internal/platform/health"
@@ -84,9 +85,24 @@ func isAbandoned(n cluster.Node, now *protocol.FleetReply) bool {
 	return m != nil && (m.Draining || slices.Contains(now.Silence.Silent, m.Name))
 }
 
+// A headway is the furthest that an heir has got.
+type headway struct {
+	copied   float64
+	position entry.Position
+}
+
+// isStuck reports whether an heir that is not ready seems to wait for room. A host stops before its floor, but may also get ready
+// within its reserve. So there it is stuck only if it has got no further.
+func (h *headway) isStuck(reply *protocol.HealthReply) bool {
+	before := *h
+	h.copied, h.position = max(h.copied, reply.Progress), max(h.position, reply.Position)
+	return reply.LacksRoom && *h == before || reply.DiskBytes > 0 && reply.FreeBytes < leastRoom
+}
+
 // awaitHeir returns once an heir is ready, or else says why it is to be given up.
 // One that answers and has room is waited for, since a history node or an archive host may read for hours with nothing to show.
 func (e *Editor) awaitHeir(ctx context.Context, heir cluster.Node) (failure string, _ error) {
+	var furthest headway
 	for wellAt, saidAt, more := time.Now(), time.Now(), true; more; more = wait.For(ctx, pollInterval) {
 		now, err := e.Fleet(ctx)
 		if err != nil {
@@ -103,7 +119,7 @@ func (e *Editor) awaitHeir(ctx context.Context, heir cluster.Node) (failure stri
 		}
 		var stride *healer.Stride
 		if reply := health.AskAll([]*peers.Member{member}, protocol.Health, &protocol.None{})[heir.Name]; reply != nil {
-			if stride = (&healer.Stride{LacksRoom: reply.DiskBytes > 0 && reply.FreeBytes < leastRoom}); !stride.LacksRoom {
+			if stride = (&healer.Stride{LacksRoom: furthest.isStuck(reply)}); !stride.LacksRoom {
 				wellAt = time.Now()
 			}
 		}

@@ -3,9 +3,12 @@ package healer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 // due returns all that a machine may delete, over enough turns.
@@ -58,5 +61,29 @@ func TestAGroupWhoseDisksAreFullIsCopiedFromThem(t *testing.T) {
 		d := round.Decide(answers)
 		isHeir := func(n cluster.Node) bool { return n.Role == cluster.Host && n.Group == 1 }
 		w.demand(slices.ContainsFunc(d.Add, isHeir) == isCopied && d.Remove == nil, "with condition %d: %v", condition, d.Deeds)
+	}
+}
+
+// Only one machine has room, and only for one store. It falls silent as the copy ends, and returns once that has been given up.
+func TestAGroupHealsThoughAGivenUpCopyTakesTheOnlyRoom(t *testing.T) {
+	known.Bug(t, 742).FailsWith("the group is not healed")
+	const disk, store = 100 << 30, 60 << 30
+	w := newWorld(t, 1, 9, 2)
+	old := w.hostsOf(1)[0]
+	w.off[old.Machine()] = true
+	heir := w.awaitHeir(old)
+	w.disks, w.stores = map[string]protocol.Disk{}, map[entry.Group]uint64{0: 1, 1: store}
+	for _, m := range w.roster.Fleet.Machines {
+		w.disks[m.Name] = protocol.Disk{Bytes: disk, Free: disk - store}
+	}
+	w.off[heir.Machine()] = true
+	w.run(time.Minute)
+	w.demand(w.did("remove "+heir.Name), "%s was not given up", heir.Name)
+	delete(w.off, heir.Machine())
+	for end := w.now + 10*time.Minute; slices.Contains(w.roster.Nodes, old); w.run(time.Minute) {
+		if slices.Contains(w.due(heir.Machine()), heir.Name) {
+			w.disks[w.roster.Fleet.At(heir.Machine()).Name] = protocol.Disk{Bytes: disk, Free: disk}
+		}
+		w.demand(w.now < end, "the group is not healed")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"weft.dev/weft/internal/model/cluster"
+	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/layout"
 	"weft.dev/weft/internal/model/protocol"
 )
@@ -38,6 +39,9 @@ type world struct {
 	stalls    map[string]stall     // by machine's address: what befalls the copies there
 	stuck     map[string]stall     // by node. It lasts when the machine is well again
 	dropsNext bool                 // the next decision is not saved
+
+	disks  map[string]protocol.Disk // by machine's name
+	stores map[entry.Group]uint64
 
 	deeds, notes []string
 }
@@ -193,6 +197,7 @@ func (w *world) tick() {
 	if len(round.Ask) > 4*(lookAhead+len(w.roster.Fleet.Repairs)) {
 		w.Fatalf("a round asks %d nodes", len(round.Ask))
 	}
+	round.Measure(w.disks, w.stores)
 	round.Follow(strides)
 	d := round.Decide(answers)
 	if w.notes = d.Notes; len(d.Deeds) > 0 && w.dropsNext {
