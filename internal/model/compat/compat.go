@@ -62,7 +62,7 @@ var (
 	// Wire is the encoding of every call between nodes.
 	Wire = Format{"the wire protocol", Span{4, 5}}
 
-	// No format has a version 3 or 5: those releases write the version before.
+	// None of these has a version 3 or 5: those releases write the version before.
 	Label             = Format{"a node's label", Span{1, 4}}
 	RaftLog           = Format{"the Raft log's format", Span{1, 4}}
 	SequencerSnapshot = Format{"the sequencer's snapshot", Span{1, 4}}
@@ -70,8 +70,8 @@ var (
 	Store             = Format{"the store's format", Span{1, 4}}
 	Segment           = Format{"the format of history's segments", Span{1, 4}}
 	Unsealed          = Format{"the format of history's unsealed batches", Span{1, 4}}
-	// A backup is marked with version 5 once its log follows those rules, since version 4's tools can't recover that.
-	Backup = Format{"the backup's format", Span{1, 5}}
+	// A backup is marked with the version of its log's rules, if that is later than Written: earlier tools can't recover that log.
+	Backup = Format{"the backup's format", Span{1, Rules.Newest}}
 )
 
 // PastRules are those under which this binary can run an entry again. History is never rewritten, so they

@@ -122,10 +122,10 @@ func TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing(t *testing.T) {
 	} {
 		t.Run(c.missing, func(t *testing.T) {
 			l, all := startWhole(t, c.historyNodes)
-			l.losePower(58*time.Minute, all, c.names...)
+			l.losePower(59*time.Minute, all, c.names...)
 			l.needsAnswer(protocol.TopicLogEnd)
 
-			l.losePower(58*time.Minute, all, c.names...)
+			l.losePower(59*time.Minute, all, c.names...)
 			l.question(protocol.TopicLogEnd)
 			l.start(c.names[0])
 			l.expectTrueTime()
