@@ -28,24 +28,23 @@ describe('the stream', () => {
     let cursor = {} // store it in the same database transaction as the credits
     const credited = []
     // It returns when the connection ends.
-    async function follow(url, onMessage) {
+    async function follow(url, from, onMessage) {
       const client = createPublicClient({ chain, transport: webSocket(url.replace('http', 'ws'), { reconnect: false }) })
       const connection = await client.transport.getRpcClient()
       const close = () => connection.close()
       const ended = new Promise((resolve) => connection.socket.addEventListener('close', resolve))
       t.signal.addEventListener('abort', close)
-      await client.transport.subscribe({ params: ['transactions', { ...cursor, addresses }], onData: ({ result }) => onMessage(result) })
+      await client.transport.subscribe({ params: ['transactions', { ...from, addresses }], onData: ({ result }) => onMessage(result) })
       await ended
     }
+    const depositsOf = ({ balances }) => balances.filter((b) => addresses.includes(b.address)).map((b) => [b.address, BigInt(b.after) - BigInt(b.before)])
     function credit({ transactions, through, log }) {
-      for (const { balances } of transactions) {
-        for (const b of balances.filter((b) => addresses.includes(b.address))) credited.push([b.address, BigInt(b.after) - BigInt(b.before)])
-      }
+      credited.push(...transactions.flatMap(depositsOf))
       cursor = { after: through, log }
     }
     async function followForEver() {
       for (let i = 1; !t.signal.aborted; i++) {
-        await follow(urls[i % urls.length], credit).catch((error) => {
+        await follow(urls[i % urls.length], cursor, credit).catch((error) => {
           if (error.code === -32602) throw error // the network has been recovered: see docs/events.md
         })
         await sleep(100)
@@ -57,11 +56,17 @@ describe('the stream', () => {
     await deposit(7, 100n)
     await send({ to: account.address })
     await until(() => credited.length === 1)
+    const atKill = cursor
     await run(weft, ['dev', 'kill', 'gateway-1', '--dir', dir])
     await deposit(19_999, 200n)
     await deposit(7, 300n)
     await until(() => credited.length >= 3)
     assert.deepEqual(credited, [[addresses[7], 100n], [addresses[19_999], 200n], [addresses[7], 300n]])
+
+    const late = [] // of a reader that was away for both deposits
+    follow(urls[0], atKill, ({ transactions }) => late.push(...transactions.flatMap(depositsOf)))
+    await until(() => late.length >= 2)
+    assert.deepEqual(late, credited.slice(1))
   })
 })
 
