@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,6 +24,7 @@ import (
 	"weft.dev/weft/internal/platform/certs"
 	"weft.dev/weft/internal/platform/health"
 	"weft.dev/weft/internal/platform/memo"
+	"weft.dev/weft/internal/platform/note"
 	"weft.dev/weft/internal/sequencer/raftlog"
 	"weft.dev/weft/lab/testnet"
 )
@@ -108,10 +110,12 @@ func rebootBesideAnEmptyRelay(t *testing.T, old string) {
 	r.Restart(launch.All)
 	r.AwaitReady(launch.All)
 	r.Client(0).MustSend(testnet.Call(common.Address{1}, nil))
-	r.Until("history has noted that", func() bool {
-		_, err := os.Stat(filepath.Join(r.Process("history-0").Dir, "reached"))
-		return err == nil
-	})
+	for _, name := range []string{"history-0", "host-0-0", "host-1-0"} { // or else it could not vouch for the log either
+		r.Until(name+" has noted that", func() bool {
+			var reached protocol.Proof
+			return note.Load(vfs.Default, r.Process(name).Dir, "reached", &reached, slog.New(slog.DiscardHandler)) == nil && reached.Position > 0
+		})
+	}
 	r.Do(launch.Kill, launch.All)
 	for _, name := range []string{sequencer, empty} {
 		r.Must(memo.Drop(memo.Path(certs.Beside(r.ClusterFile), name)))
