@@ -9,12 +9,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -32,6 +34,10 @@ import (
 // The gateway signs for each. Another client's calls, on a connection that it has already, must not wait for that.
 func TestHandshakesDoNotHoldUpOtherClients(t *testing.T) {
 	const lasts, allowed = 10 * time.Second, 3 * time.Second
+	if orders := os.Getenv(floodVariable); orders != "" {
+		floodWithHandshakes(t, orders)
+		return
+	}
 	for _, name := range []string{"control: it sends no handshake", "attack"} {
 		t.Run(name, func(t *testing.T) {
 			certFile, keyFile := writeCertificate(t)
@@ -48,40 +54,24 @@ func TestHandshakesDoNotHoldUpOtherClients(t *testing.T) {
 			}
 			call()
 
-			hello := []byte("no handshake")
-			if name == "attack" {
-				hello = clientHello()
-			}
-			var answered atomic.Int64
-			var flood sync.WaitGroup
-			dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, attackerHost)}}
 			before, end := testnet.CPU(pid), time.Now().Add(lasts)
-			dialer.Deadline = end
-			for range 12_000 {
-				flood.Go(func() {
-					for ; time.Now().Before(end); time.Sleep(time.Second) {
-						conn, err := dialer.Dial("tcp", address)
-						if err != nil {
-							continue
-						}
-						_ = conn.SetDeadline(end)
-						_, _ = conn.Write(hello)
-						if _, err := conn.Read(make([]byte, 1)); err == nil {
-							answered.Add(1)
-						}
-						_ = conn.(*net.TCPConn).SetLinger(0)
-						conn.Close()
-					}
-				})
-			}
+			var report bytes.Buffer
+			flood := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestHandshakesDoNotHoldUpOtherClients$")
+			flood.Env = append(os.Environ(), fmt.Sprintf("%s=%s %t %d", floodVariable, address, name == "attack", end.UnixNano()))
+			flood.Stdout = &report
+			n.Must(flood.Start())
 			var longest timedCall
 			for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 				if c := call(); c.took > longest.took {
 					longest = c
 				}
 			}
-			flood.Wait()
-			t.Logf("%d were answered, the gateway used %v of CPU, and the bystander waited for up to %v", answered.Load(), testnet.CPU(pid)-before, longest.took)
+			var answered int
+			n.Must(flood.Wait())
+			if _, err := fmt.Fscan(&report, &answered); err != nil || name == "attack" && answered == 0 {
+				t.Errorf("the flood did not reach the gateway: %v", err)
+			}
+			t.Logf("%d were answered, the gateway used %v of CPU, and the bystander waited for up to %v", answered, testnet.CPU(pid)-before, longest.took)
 			status := new(timedCall).post(n, bystander, address, "weft_status", longest.hash)
 			t.Logf("that call had its connection (an old one: %v) after %v. The gateway says: %s", longest.isReused, longest.connected, status)
 			if longest.took > allowed {
@@ -89,6 +79,45 @@ func TestHandshakesDoNotHoldUpOtherClients(t *testing.T) {
 			}
 		})
 	}
+}
+
+// floodVariable makes the test's binary the flood. In the bystander's process, its goroutines would keep the bystander's from running for seconds.
+const floodVariable = "WEFT_TEST_FLOOD"
+
+// floodWithHandshakes prints how many of them were answered.
+func floodWithHandshakes(t *testing.T, orders string) {
+	var address string
+	var shakesHands bool
+	var endNs int64
+	if _, err := fmt.Sscan(orders, &address, &shakesHands, &endNs); err != nil {
+		t.Fatal(err)
+	}
+	hello, end := []byte("no handshake"), time.Unix(0, endNs)
+	if shakesHands {
+		hello = clientHello()
+	}
+	var answered atomic.Int64
+	var flood sync.WaitGroup
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, attackerHost)}, Deadline: end}
+	for range 12_000 {
+		flood.Go(func() {
+			for ; time.Now().Before(end); time.Sleep(time.Second) {
+				conn, err := dialer.Dial("tcp", address)
+				if err != nil {
+					continue
+				}
+				_ = conn.SetDeadline(end)
+				_, _ = conn.Write(hello)
+				if _, err := conn.Read(make([]byte, 1)); err == nil {
+					answered.Add(1)
+				}
+				_ = conn.(*net.TCPConn).SetLinger(0)
+				conn.Close()
+			}
+		})
+	}
+	flood.Wait()
+	fmt.Println(answered.Load())
 }
 
 // A timedCall has what the gateway's timeline of a transaction leaves out.
