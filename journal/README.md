@@ -194,6 +194,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [What testers tried and found](testers.md) after the second release, with the [open faults that have no test](testers.md#open-and-not-yet-among-the-known-issues), and [what the fixes cost](the-cost-of-version-3.md).
 - [Checks that were loosened](loosened-checks.md), [the later ones](tests-that-were-loosened.md), and which are strict again.
 - [A second reading](second-reading.md) of the tests that changed after `48af630c`, and whether those on the fake clock still fail without their fixes.
+- [A second reading of the divided tests](a-second-reading-of-the-divided-tests.md): every test of `cb4b4296` still runs but one, and which became weaker.
 - [Promises that were weakened](weakened-promises.md) after the first release, and what became of each.
 - [The review of the first design](first-review.md) †
 - [Testing the pool, and long runs](testing-the-pool.md)
