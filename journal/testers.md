@@ -172,13 +172,16 @@ These testers shared eight cores, often with a load average of over 70. So they 
 | Two lanes, reservations, the brake and deadlines | [701](bug-701-a-deadline-in-the-lane.md) | 24,977 submissions amid 34 faults, replayed on go-ethereum. Only 30 to 70 ran a second, and the checker was not tried on a planted bug. A nonce that an earlier tester had reported as run twice did not show again |
 | Clients after imports and recoveries | [700](bug-700-a-forwarded-resend-is-refused.md), [706](bug-706-a-tokens-transfers-vanished.md) | Streams, lists, traces, logs and proofs after an import, two recoveries and the removal of a group. 2,758 forwarded sends. 947 proofs in the Solidity verifier. Ponder's backfill of 1,688 events |
 | Upgrades, hung disks and alerts | [702](bug-702-a-hung-log-stopped-its-node.md), [703](bug-703-a-repeated-recovery-charged-twice.md), [704](bug-704-an-old-recovery-took-a-newer-log.md), [705](bug-705-an-upgrade-shut-weft-up-out.md) | The rolling upgrade from the real binary under load, and the way back. Teams and a deadline across `--until`. 80 kills of `weft restore`. Four alerts fired on a real Prometheus |
-| The new withdrawals | Two regressions, on the page of [582](bug-582-hedged-sends-are-never-refused.md) | |
-| The new fixes of backups | What was left of [607](bug-607-a-lost-store-of-uploads.md) and [608](bug-608-a-lost-bucket-of-history.md), and a regression of [601](bug-601-a-drop-forgot-a-removed-group.md) that cost a group its archive hosts | |
+| The fixes of sends and reads | Two regressions, on the page of [582](bug-582-hedged-sends-are-never-refused.md) | 1,659 transactions with resends, rivals and deadlines at three gateways: none ran after its last refusal or its deadline. Only 12 were refused for load. 2,165 first sends got their hashes while sequencers failed. Gateways of two releases together. 550, 613, 637 and 670 |
+| The new fixes of backups | What was left of [607](bug-607-a-lost-store-of-uploads.md) and [608](bug-608-a-lost-bucket-of-history.md), and a regression of [601](bug-601-a-drop-forgot-a-removed-group.md) that cost a group its archive hosts | Backups that the fourth release's real binary had spoiled (600, 601, 602, 609). Also 552, 603 and 605. 96, 604, 606 and 610 were not run |
+| The fixes of full disks and healing | Four stops, which are [open](#open-and-not-yet-among-the-known-issues). No loss | Replays under load, with wipes and kills: 8,183 receipts, and `weft verify` found nothing |
+| The fixes of quotas, alerts and memory | Three waits and a page, likewise | 2,920 calls and estimates equal the fourth release's. Streamed traces. No team passed its quota with another's slots. No flood of memory was run |
 
 Leads that were seen:
 - After each recovery, a lone restored sequencer asked for `weft confirm`, and said that its machine had restarted, which it had not.
 - After a recovery that lacked blocks 1 to 539, history's log named a gap up to 722, though it served the blocks from 540 on.
-- A gateway that has just started calls its peers non-members until it has heard the leader, and they log that as an error. It should say that it is not ready.
+- A gateway that had just started called its peers non-members, and they logged that as an error. That was bug [731](bug-731-a-starting-gateway-called-its-peers-strangers.md).
+- With a bucket and a gap, a tiny network's history node had 563 MiB 42 s after a restore (once).
 - With no fault, "keys keep changing" came as "unknown" and never as a refusal, about ten times. The repeated offer after 2 s in the lane makes a job ambiguous, so a client that obeys resends for ever.
 - One search had 11 reservations in 50 s, in two runs, and 4 in another. They may start again at the shortest when its job is returned.
 - `WeftBackupOverdue` vanishes while all history nodes are away.
@@ -189,6 +192,20 @@ Leads that were only read:
 - `weft up` opens a node's log under the launcher's lock, so a node that ends on a hung disk may block the control socket.
 - `WeftHistoryBehind` and `WeftGroupBehind` take a minimum, so one stuck node's old value may hide them.
 - `weft backup list` calls a manifest whole though history no longer leads on from it.
+- **Nearest to a loss:** the healer takes a host that is stuck early in a replay, with a full disk, for a source. So it may retire an unready new host that has the only current store. The folder stays. That matters without history, or after a drop.
+- A backup that has no room for a current host's snapshot takes the next that fits, perhaps a stranded host's, and reports no error.
+- A segment that is missing only for now lets a drop pass over a manifest, with a warning, and delete the rest of what that needs.
+- A recovery checks the groups of the saved ledger, but commits those of the final one. So a removed group that is empty only in the first is not checked before the log is ended.
+- An emptied group stays removed in a repeated recovery, though its host turns up, and so loses its retention's old state.
+- A restore takes a brief failure of the uploads' store for its loss, and may replay from the genesis.
+- Where inode numbers change at each mount, each start of a backup uploads everything, and deletes no old series.
+- A node that was killed, and then started under the fourth release's `weft up`, is held down again after the next upgrade.
+- A relay's copy that finds no room keeps it from trying a later, smaller archive in that round. A host's pruning during a replay ignores whether history's word is confirmed.
+- A copy that begins again from another source shows no progress until it passes its old best, so the healer may give it up.
+- The fourth release's gateways refuse the stream's `log` with the code that means a recovery. If the block after a recovery has been dropped, a reader is not told where to go back to.
+- A copy that is withdrawn for anything but load stays, as "waiting", until its nonce or group comes. A resend that comes just as it is refused is refused too.
+- Each estimate that is judged holds about 0.8 MB of its client's share, however small. A factory that creates code and calls it may still bring undeployed code to the compiled traces.
+- If every transaction of a backlog has waited for its quota, that backlog pages nobody.
 - `cast run` probably runs an expired transaction of the same block as if it had been in time.
 
 Not tried:
@@ -248,7 +265,6 @@ A model collected these from the journal and the manual. None has a marked test.
 |---|---|
 | A tester reported a nonce that ran twice, in one run of six. It blamed its script, and kept no record | This page |
 | On starved cores, the judge saw saved transactions that had not run, and pending nonces that were too high. It could not tell slow from lost | [Several lanes](several-lanes.md), [checks of the new path](checks-of-the-new-path.md) |
-| After an upgrade and forced copies, a wrong old result can count as checked | [361](bug-361-a-replica-copied-unconfirmed-results.md) |
 | At a start, Raft logs of the first two releases confirm each other, though all may have lost the same record | [414](bug-414-damage-is-taken-for-the-logs-end.md) |
 | Over about 20,000 tx/s, history's store outgrows its scrub, so damage can go unseen | [History at 100,000](history-at-100000.md) |
 | A second, equal payment can report success: by `eth_sendRawTransactionSync` with a cached nonce, or with two processes under one gateway's name | [533](bug-533-a-second-equal-payment.md), [549](bug-549-already-known-too-soon.md) |
@@ -269,6 +285,9 @@ A model collected these from the journal and the manual. None has a marked test.
 | A lone archive deletes a whole second copy of a damaged segment, and two damaged archives are never joined | [Breaking the later fixes](breaking-the-later-fixes.md) |
 | A backup can fail, or write no manifest, if a part of an import is lost or it is killed often | [Breaking the merge](breaking-the-merge.md) |
 | A follower that returns gets 16 MB at once, which can depose the leader | [The merge's tests](the-merges-tests.md) |
+| A new host whose copy does not fit replays history down to its disk's floor. Its group of two then refuses new state, though the other host has room (4 of 4). So does a damaged host without room for a second store (2 of 2) | [626](bug-626-a-copy-that-cannot-fit.md), [632](bug-632-a-stuck-replacement-blocked-its-set.md) |
+| The folder of a replacement that was given up fills the only spare, and is deleted only once the group is whole, which it then never is. Deleting it by hand heals the group (2 of 2) | [632](bug-632-a-stuck-replacement-blocked-its-set.md) |
+| A drain waits for a replacement that has stopped at its disk's floor, since only under 1 MiB counts as full (2 of 2) | [635](bug-635-a-drain-waited-for-a-dead-heir.md) |
 | A dead history node is never healed | [Machines and healing](machines-and-healing.md) |
 
 | Waits and refusals | Where |
@@ -279,6 +298,10 @@ A model collected these from the journal and the manual. None has a marked test.
 | A cold mint with round trips of 20 ms had a p99 of up to 6.9 s | [The lane's waste](the-lanes-waste.md) |
 | A step in the load fills a lane on one core | [640](bug-640-a-backlog-takes-the-lane.md) |
 | A lane may go on reserving keys for a transaction that has ended elsewhere | [701](bug-701-a-deadline-in-the-lane.md) |
+| Eight estimates that wait for a group hold up their client's estimates of other groups, against P5. This is a regression (3 of 3) | [623](bug-623-estimates-held-memory.md) |
+| A team at its quota of state gets about 18 calls a second on one queue, or 1.5 with one sender. The rest wait for 15 s or more, and some are refused. The fourth release refused them sooner | [495](bug-495-a-lane-clears-other-slots.md) |
+| Later nonces hold a voucher's gas, so payments that it covers stall for up to 12 s | [617](bug-617-a-forgotten-delegation.md) |
+| A light call behind its client's own heavy one counts as ordinary, so by the metrics that client can still page the operator | [681](bug-681-a-client-paged-the-operator.md) |
 | Of two rivals neither runs, if the replacement expires | [573](bug-573-a-replacement-that-cannot-run.md) |
 | Refusals for a client's logs, and for credits that are late | [Weakened promises](weakened-promises.md) |
 
