@@ -819,5 +819,5 @@ A row describes the code of its time. The gate, lobbies, turns, crowds, leases, 
 | [731](bug-731-a-starting-gateway-called-its-peers-strangers.md) | A gateway that had just started told its peers that they were not on the list | fixed |
 | [740](bug-740-a-new-host-made-its-group-full.md) | A new host whose copy did not fit took results instead, and made its group full | fixed |
 | [741](bug-741-a-drain-waited-for-a-host-at-its-floor.md) | A drain waited for ever for a replacement at its floor | fixed |
-| [742](bug-742-a-given-up-copy-blocks-the-healing.md) | A given-up replacement's folder takes the only room, and blocks the healing | open |
+| [742](bug-742-a-given-up-copy-blocks-the-healing.md) | A given-up replacement's folder takes the only room, and blocks the healing | open: [known issue](../docs/known-issues.md) |
 | [730](bug-730-a-split-ended-the-old-state.md) | A split ended the old state of half of a group's contracts, and miscounted replicas | fixed |

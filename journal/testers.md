@@ -174,8 +174,8 @@ These testers shared eight cores, often with a load average of over 70. So they 
 | Upgrades, hung disks and alerts | [702](bug-702-a-hung-log-stopped-its-node.md), [703](bug-703-a-repeated-recovery-charged-twice.md), [704](bug-704-an-old-recovery-took-a-newer-log.md), [705](bug-705-an-upgrade-shut-weft-up-out.md) | The rolling upgrade from the real binary under load, and the way back. Teams and a deadline across `--until`. 80 kills of `weft restore`. Four alerts fired on a real Prometheus |
 | The fixes of sends and reads | Two regressions, on the page of [582](bug-582-hedged-sends-are-never-refused.md) | 1,659 transactions with resends, rivals and deadlines at three gateways: none ran after its last refusal or its deadline. Only 12 were refused for load. 2,165 first sends got their hashes while sequencers failed. Gateways of two releases together. 550, 613, 637 and 670 |
 | The new fixes of backups | What was left of [607](bug-607-a-lost-store-of-uploads.md) and [608](bug-608-a-lost-bucket-of-history.md), and a regression of [601](bug-601-a-drop-forgot-a-removed-group.md) that cost a group its archive hosts | Backups that the fourth release's real binary had spoiled (600, 601, 602, 609). Also 552, 603 and 605. 96, 604, 606 and 610 were not run |
-| The fixes of full disks and healing | Four stops, which are [open](#open-and-not-yet-among-the-known-issues). No loss | Replays under load, with wipes and kills: 8,183 receipts, and `weft verify` found nothing |
-| The fixes of quotas, alerts and memory | Three waits and a page, likewise | 2,920 calls and estimates equal the fourth release's. Streamed traces. No team passed its quota with another's slots. No flood of memory was run |
+| The fixes of full disks and healing | [740](bug-740-a-new-host-made-its-group-full.md), also after damage, [741](bug-741-a-drain-waited-for-a-host-at-its-floor.md) and [742](bug-742-a-given-up-copy-blocks-the-healing.md). No loss | Replays under load, with wipes and kills: 8,183 receipts, and `weft verify` found nothing |
+| The fixes of quotas, alerts and memory | Three waits and a page, which are [listed below](#open-and-not-yet-among-the-known-issues) | 2,920 calls and estimates equal the fourth release's. Streamed traces. No team passed its quota with another's slots. No flood of memory was run |
 
 Leads that were seen:
 - After each recovery, a lone restored sequencer asked for `weft confirm`, and said that its machine had restarted, which it had not.
@@ -285,9 +285,6 @@ A model collected these from the journal and the manual. None has a marked test.
 | A lone archive deletes a whole second copy of a damaged segment, and two damaged archives are never joined | [Breaking the later fixes](breaking-the-later-fixes.md) |
 | A backup can fail, or write no manifest, if a part of an import is lost or it is killed often | [Breaking the merge](breaking-the-merge.md) |
 | A follower that returns gets 16 MB at once, which can depose the leader | [The merge's tests](the-merges-tests.md) |
-| A new host whose copy does not fit replays history down to its disk's floor. Its group of two then refuses new state, though the other host has room (4 of 4). So does a damaged host without room for a second store (2 of 2) | [626](bug-626-a-copy-that-cannot-fit.md), [632](bug-632-a-stuck-replacement-blocked-its-set.md) |
-| The folder of a replacement that was given up fills the only spare, and is deleted only once the group is whole, which it then never is. Deleting it by hand heals the group (2 of 2) | [632](bug-632-a-stuck-replacement-blocked-its-set.md) |
-| A drain waits for a replacement that has stopped at its disk's floor, since only under 1 MiB counts as full (2 of 2) | [635](bug-635-a-drain-waited-for-a-dead-heir.md) |
 | A dead history node is never healed | [Machines and healing](machines-and-healing.md) |
 
 | Waits and refusals | Where |
