@@ -358,8 +358,32 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [351](bug-351-a-nonce-taken-without-a-wake.md) | The pool missed a wake-up, so a transaction waited | fixed |
 | [352](checks-of-version-2.md#bug-352-the-judge-called-a-right-trace-wrong) | The judge of the promises called a right trace wrong | fixed |
 | [353](bug-353-a-catalogs-marker.md) | A loss of power during a start could leave a database that does not open | fixed |
+| [354](bug-354-an-adopters-copy-forgot-reservations.md) | A long search began its reservations anew if an adopter offered it first | fixed |
+| [355](bug-355-a-token-was-blamed-as-a-structure.md) | One void sent all transfers of the stablecoin through the lane, for two minutes | bounded: a mistaken blame now diverts 10,000 transactions at each gateway |
+| [356](one-kind-of-admission.md#review) | A swamped host whose progress came in slow jumps passed for down, so its lag grew without bound | fixed |
+| [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
+| [358](bug-358-a-new-client-starved-in-the-lane.md) | A new client starved in a lane whose runs were all slow | fixed |
 | [359](bug-359-a-put-made-the-store-anew.md) | A write to history made the store's folder anew just as the store went away | fixed |
+| [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
 | [361](bug-361-a-replica-copied-unconfirmed-results.md) | A replica that caught up copied a wrong result, and the two outvoted the right one | fixed, unless every replica had to copy an early release's wrong result |
+| [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | fixed |
+| [364](bug-364-a-finisher-gave-up-for-good.md) | A finisher that had turned to hosts could not take a late settlement, and its chain waited for overloaded hosts | `go test ./internal/attempt/finish -run TestALateSettlement` |
+| [365](hosts-without-settlements.md) | With late settlements, 1,200 hosts asked and recomputed each other until no finisher got a core | bounded |
+| [366](work-that-overload-adds.md#bug-366-a-groups-window) | A group's window closed for a delay that less work would not shorten, and was the network's ceiling | `go test ./internal/gateway/txpool -run GetTheLogLate` |
+| [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
+| [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
+| [369](hosts-cpu.md#bug-369-a-relay-that-changed-its-source-was-not-ready) | A relay said that it was not ready before it could leave a slow source | fixed |
+| [370](hosts-without-settlements.md#bug-370-one-line-for-all-of-a-dead-lanes-attempts) | A dead lane's attempts in a group that was down held up its attempts in other groups | `go test ./internal/gateway/txpool -run TestADeadLanesAttemptsInAGroup` |
+| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep a contract's calls in the lane, and others' in one loop | a [known issue](../docs/known-issues.md) |
+| [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
+| [373](bug-373-finishers-borrow-entries.md) | `peak` collapsed at 400 groups: finishers asked hosts, which slept off their recomputations | `go test ./internal/attempt/finish ./internal/host -run 'ADeadNodesBacklog\|WithoutRecomputationsLeft'` |
+| [374](bug-374-racing-authorizations.md) | Racing authorizations kept their client distrusted, so their backlog drained slowly | `go test ./internal/gateway/txpool -run 'RacingAuth\|JustDelegated'` |
+| [375](bug-374-racing-authorizations.md#bug-375-a-sequencers-pruned-was-remembered) | After a sequencer's "pruned", reads within the retention needed history | `go test ./internal/platform/peers -run TestHostsGiveWhat` |
+| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/division -run ComeTogether` |
+| [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
+| [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
+| [379](bug-379-an-unsettled-entry-waits.md) | A replica that nobody asks holds an unsettled entry for over a second | a [known issue](../docs/known-issues.md) |
+| [380](bug-380-a-doubted-witness-revived-old-uses.md) | A doubted witness revived old uses in the lane's map | fixed |
 | [400](bug-400-a-quota-in-no-record.md) | An edit of `anonymous` in the cluster file changed a receipt, or forked the log | fixed |
 | [401](bug-401-a-drop-outran-the-ledger.md) | A drop that the manual allowed left nothing to recover, because the ledger was older than the snapshots | fixed |
 | [402](bug-402-a-backup-stopped-at-128-mib.md) | `weft backup` exited with 0, but lacked transactions that had receipts | fixed |
@@ -408,8 +432,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [448](bug-448-a-sequencer-that-never-ran.md) | A sequencer that was added and never ran stopped a restart of all five voters | fixed |
 | [449](bug-449-deleted-sequencers-still-vote.md) | Sequencers that were deleted from the file by hand still voted, and relays forgot history | fixed |
 | [450](bug-450-an-edit-of-a-port-is-undone.md) | A `weft node` command undid an earlier edit of a port for clients, or of a zone | fixed |
-| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
 | [451](bug-451-five-commands-mislead.md) | Five slips of an operator were met with harm, or with words that misled | fixed |
+| [452](bug-452-one-bit-of-the-teams.md) | One flipped bit in the backup's `teams` stopped a recovery | fixed |
 | [453](bug-453-no-return-with-a-bucket.md) | With a bucket, a copy of the backup did not let one return to the first release | open; the procedure is mended |
 | [454](bug-454-a-restore-brought-dropped-history-back.md) | A restore brought dropped history back, and filled the disk | fixed |
 | [455](bug-455-a-stranded-archive-answered-nothing.md) | An archive host at a gap in history served none of the state that it held | fixed |
@@ -437,14 +461,8 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [478](bug-478-a-token-that-is-copied-again.md) | A token that was copied again founded a second log | fixed |
 | [479](bug-479-a-relay-on-a-narrow-line.md) | A relay on a narrow line never caught up | fixed |
 | [480](bug-480-a-roles-token-went-to-any-store.md) | A cloud role's token went to any store | fixed |
-| [491](bug-491-a-page-of-results-had-a-fixed-deadline.md) | A page of results had a fixed deadline | fixed |
-| [492](bug-492-a-host-kept-leaving-the-log.md) | A host that was slow to warm up kept leaving the log | fixed |
-| [493](bug-493-copies-fill-a-slow-link.md) | Copies of one large record filled a slow link, and the log stopped | fixed |
-| [496](bug-496-a-backlog-holds-up-its-clients-other-calls.md) | A client's backlog in the lane holds up its calls of other contracts | open |
 | [481](bug-481-one-transaction-stopped-a-filter.md) | One transaction's logs stopped a filter for good | fixed |
 | [482](bug-482-events-got-sends-refused.md) | A stranger's events got a subscriber's sends refused | fixed |
-| [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
-| [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still made room | fixed |
 | [483](bug-483-one-bit-of-a-backup-after-a-drop.md) | After a drop, one flipped bit stopped a recovery from the backup alone | fixed, but for damage that parity can't mend: [known issue](../docs/known-issues.md) |
 | [484](bug-484-a-drop-deleted-a-damaged-segment.md) | A drop deleted a damaged segment of which no index had been made | fixed |
 | [485](bug-485-an-archive-hosts-unread-damage.md) | A drop or a removal trusted an archive host that had not read its store | fixed |
@@ -453,84 +471,66 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [488](bug-488-a-recovery-forgot-void-attempts.md) | A recovery reset the count of void attempts | fixed |
 | [489](bug-489-history-on-a-narrow-line.md) | History and backups never got a page of the log that took over 3 s | fixed |
 | [490](bug-490-a-backup-just-after-a-drop.md) | A backup failed as "too far behind" just after a drop | fixed |
+| [491](bug-491-a-page-of-results-had-a-fixed-deadline.md) | A page of results had a fixed deadline | fixed |
+| [492](bug-492-a-host-kept-leaving-the-log.md) | A host that was slow to warm up kept leaving the log | fixed |
+| [493](bug-493-copies-fill-a-slow-link.md) | Copies of one large record filled a slow link, and the log stopped | fixed |
+| [494](bug-494-a-stale-owner.md) | A team was refused for who had owned its slots earlier | fixed |
+| [495](bug-495-a-lane-clears-other-slots.md) | On a busy contract, another team's state still made room | fixed |
+| [496](bug-496-a-backlog-holds-up-its-clients-other-calls.md) | A client's backlog in the lane holds up its calls of other contracts | open |
+| [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 | [498](bug-498-a-credit-before-its-settlement.md) | A wallet got no share back for its own clearing, if its gateway died | fixed |
-| [515](bug-515-a-polled-filter-was-deleted.md) | A filter that was polled in time was deleted | fixed |
-| [518](bug-518-a-key-starves-its-wallets.md) | A key that fills its quota starves the wallets that its team sponsors | open |
-| [519](bug-519-a-lane-kept-an-old-payer.md) | A lane kept the old payer of a transaction that was offered again | fixed |
-| [520](bug-520-an-archive-never-copied-its-twin.md) | A damaged archive host never copied its whole twin | fixed |
-| [521](bug-521-a-second-set-aside-deleted-a-last-store.md) | A host that set a second store aside deleted its group's last | fixed |
-| [526](bug-526-a-recheck-raced-its-watcher.md) | A host's recheck raced with its own watcher | fixed |
-| [527](bug-527-a-second-lost-catalog.md) | A second loss of a database's catalog deleted the files kept from the first | fixed |
-| [528](bug-528-a-busy-host-named-its-disk-late.md) | A busy host named a hanging disk late | fixed |
 | [499](bug-499-one-address-took-a-whole-quota.md) | Through several gateways, one address took a small quota whole | fixed |
 | [500](bug-500-an-added-nodes-ports-were-free.md) | Another dev network could take an added node's ports before it started | fixed |
-| [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |
-| [507](bug-507-a-recoverys-last-block.md) | A recovery vouched for a block that it had cut short | fixed |
-| [502](bug-502-code-was-asked-of-only-one-relay.md) | Code was asked of only the first relay | fixed |
-| [497](bug-497-a-backup-kept-a-faulty-hosts-state.md) | A backup kept the state of a host that was later outvoted | fixed |
 | [501](bug-501-a-call-fetched-codes-one-by-one.md) | A call ran again for each code that its gateway lacked | fixed |
+| [502](bug-502-code-was-asked-of-only-one-relay.md) | Code was asked of only the first relay | fixed |
 | [503](bug-503-a-lane-without-hosts-stays-named.md) | A lane that is cut off from the hosts stays named | `go test ./internal/gateway/txpool -run HearsNoHost` |
 | [504](bug-504-work-left-to-slow-hosts.md) | Nothing bounds the light work that one client leaves to slow hosts | open |
 | [505](bug-505-a-heavy-call-races-the-lane.md) | A heavy call of a busy contract races the lane | open |
-| [516](bug-516-code-fills-a-narrow-line.md) | On a narrow line, a gateway fetches code many times over | open |
-| [517](bug-517-waits-that-were-not-traced.md) | Some waits in the check of the promises were never traced | open, with no test |
+| [506](bug-506-heartbeats-stopped-a-recovery.md) | A lost heartbeat stopped an honest recovery | fixed |
+| [507](bug-507-a-recoverys-last-block.md) | A recovery vouched for a block that it had cut short | fixed |
 | [508](bug-508-a-drop-outran-an-archive.md) | A drop went ahead while an archive host was being built | fixed |
 | [509](bug-509-a-drop-missed-a-new-archive.md) | A drop missed an archive host that was added while it ran | fixed |
 | [510](bug-510-a-recovery-on-an-old-list.md) | A recovery ignored the survivors' newer list of nodes | fixed |
 | [511](bug-511-a-large-record-in-a-shared-queue.md) | One large transaction stalls the log if each sequencer has one slow queue | narrowed: [known issue](../docs/known-issues.md) |
-| [514](bug-514-a-memo-was-swept.md) | Another network deleted a running sequencer's memo | fixed |
 | [512](bug-512-a-hole-in-the-unsealed-batches.md) | A recovery ended silently at a missing object of unsealed batches | fixed |
+| [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
+| [514](bug-514-a-memo-was-swept.md) | Another network deleted a running sequencer's memo | fixed |
+| [515](bug-515-a-polled-filter-was-deleted.md) | A filter that was polled in time was deleted | fixed |
+| [516](bug-516-code-fills-a-narrow-line.md) | On a narrow line, a gateway fetches code many times over | open |
+| [517](bug-517-waits-that-were-not-traced.md) | Some waits in the check of the promises were never traced | open, with no test |
+| [518](bug-518-a-key-starves-its-wallets.md) | A key that fills its quota starves the wallets that its team sponsors | open |
+| [519](bug-519-a-lane-kept-an-old-payer.md) | A lane kept the old payer of a transaction that was offered again | fixed |
+| [520](bug-520-an-archive-never-copied-its-twin.md) | A damaged archive host never copied its whole twin | fixed |
+| [521](bug-521-a-second-set-aside-deleted-a-last-store.md) | A host that set a second store aside deleted its group's last | fixed |
 | [522](bug-522-a-sender-passed-its-bound.md) | In a burst, one sender took all of its client's room | fixed |
-| [530](bug-530-a-senders-bound-was-a-distance.md) | A sender's bound was a distance between nonces | fixed |
 | [523](bug-523-the-manual-promised-a-deployment.md) | The manual promised a deployment that the anonymous quota forbids | the manual is corrected |
 | [524](bug-524-a-last-store-that-did-not-open.md) | A host gave up a store that did not open, though nothing could replace it | fixed |
 | [525](bug-525-a-send-runs-again-for-each-code.md) | A send ran again for each code that its gateway lacked | fixed |
+| [526](bug-526-a-recheck-raced-its-watcher.md) | A host's recheck raced with its own watcher | fixed |
+| [527](bug-527-a-second-lost-catalog.md) | A second loss of a database's catalog deleted the files kept from the first | fixed |
+| [528](bug-528-a-busy-host-named-its-disk-late.md) | A busy host named a hanging disk late | fixed |
 | [529](bug-529-a-search-of-a-group-that-is-down.md) | While a group is down, a long search of its logs times out | [known issue](../docs/known-issues.md) |
+| [530](bug-530-a-senders-bound-was-a-distance.md) | A sender's bound was a distance between nonces | fixed |
 | [531](bug-531-a-lost-ledger-and-its-spare.md) | A recovery does not take a lost ledger from its spare | fixed |
 | [532](bug-532-false-sums-of-gas.md) | A header's `gasUsed` is zero, and `cumulativeGasUsed` is no sum | open by decision: [known issue](../docs/known-issues.md) |
-| [537](bug-537-the-ops-port-named-teams.md) | The ops port gave anybody the teams' names and use | fixed |
-| [538](bug-538-keys-in-the-clear.md) | API keys were taken over plain HTTP from anywhere | fixed |
-| [539](bug-539-history-in-one-zone.md) | `weft init` put two or three history nodes in one zone, and status said nothing | fixed |
-| [540](bug-540-the-unit-forbade-writes.md) | Under systemd, an added sequencer could not write its note, nor history a shared folder | fixed |
-| [513](bug-513-a-leftover-copy-replaced-a-restore.md) | A leftover copy would have replaced a restored store | fixed |
-| [355](bug-355-a-token-was-blamed-as-a-structure.md) | One void sent all transfers of the stablecoin through the lane, for two minutes | bounded: a mistaken blame now diverts 10,000 transactions at each gateway |
-| [354](bug-354-an-adopters-copy-forgot-reservations.md) | A long search began its reservations anew if an adopter offered it first | fixed |
-| [356](one-kind-of-admission.md#review) | A swamped host whose progress came in slow jumps passed for down, so its lag grew without bound | fixed |
-| [357](checks-of-the-new-path.md#bugs-357-and-358-two-simulated-seeds) | A sender whose creations fail goes on at about 30 nonces a second | [fixed](short-path.md#bug-357) |
-| [358](bug-358-a-new-client-starved-in-the-lane.md) | A new client starved in a lane whose runs were all slow | fixed |
-| [360](bug-360-a-number-found-a-strangers-transaction.md) | A number in the console's search found a stranger's transaction | fixed |
-| [362](archive-in-segments.md#bug-362-damage-in-an-unsealed-segment) | Damage in an unsealed segment stops a relay's look-ups and pruning until it gets a copy | fixed |
-| [367](checkpoints.md#bug-367-a-quorum-that-has-lost-its-pledges) | One key signed both sides of a fork, if the stores within reach lacked its newest pledge | fixed |
-| [368](checkpoints.md#bug-368-small-segments-on-demand) | Any client can have history seal a small segment every 3 s | a [known issue](../docs/known-issues.md) |
-| [371](short-path.md#bug-371-one-client-can-undo-both) | One client can keep a contract's calls in the lane, and others' in one loop | a [known issue](../docs/known-issues.md) |
-| [372](short-path.md#bug-372-seed-5702) | First attempts that may not deploy kept voiding a factory's other calls | `go test ./internal/gateway/txpool -run BarredPayer` |
-| [376](the-lanes-waste.md#the-causes) | After a move, two of the lane's loops voided each other's attempts | `go test ./internal/lane/division -run ComeTogether` |
-| [377](the-lanes-waste.md#the-causes) | A backlog had swaps predicted, and so grew | `go test ./internal/gateway/txpool -run UntilTheNextSecond` |
-| [378](the-lanes-waste.md#the-causes) | One revert kept a busy sender off the short path | `go test ./internal/gateway/txpool -run BusySenderStays` |
-| [379](bug-379-an-unsettled-entry-waits.md) | A replica that nobody asks holds an unsettled entry for over a second | a [known issue](../docs/known-issues.md) |
-| [380](bug-380-a-doubted-witness-revived-old-uses.md) | A doubted witness revived old uses in the lane's map | fixed |
-| [373](bug-373-finishers-borrow-entries.md) | `peak` collapsed at 400 groups: finishers asked hosts, which slept off their recomputations | `go test ./internal/attempt/finish ./internal/host -run 'ADeadNodesBacklog\|WithoutRecomputationsLeft'` |
-| [374](bug-374-racing-authorizations.md) | Racing authorizations kept their client distrusted, so their backlog drained slowly | `go test ./internal/gateway/txpool -run 'RacingAuth\|JustDelegated'` |
-| [375](bug-374-racing-authorizations.md#bug-375-a-sequencers-pruned-was-remembered) | After a sequencer's "pruned", reads within the retention needed history | `go test ./internal/platform/peers -run TestHostsGiveWhat` |
-| [366](work-that-overload-adds.md#bug-366-a-groups-window) | A group's window closed for a delay that less work would not shorten, and was the network's ceiling | `go test ./internal/gateway/txpool -run GetTheLogLate` |
-| [365](hosts-without-settlements.md) | With late settlements, 1,200 hosts asked and recomputed each other until no finisher got a core | bounded |
-| [369](hosts-cpu.md#bug-369-a-relay-that-changed-its-source-was-not-ready) | A relay said that it was not ready before it could leave a slow source | fixed |
-| [364](bug-364-a-finisher-gave-up-for-good.md) | A finisher that had turned to hosts could not take a late settlement, and its chain waited for overloaded hosts | `go test ./internal/attempt/finish -run TestALateSettlement` |
-| [370](hosts-without-settlements.md#bug-370-one-line-for-all-of-a-dead-lanes-attempts) | A dead lane's attempts in a group that was down held up its attempts in other groups | `go test ./internal/gateway/txpool -run TestADeadLanesAttemptsInAGroup` |
 | [533](bug-533-a-second-equal-payment.md) | A second, equal payment reported success and was never made | fixed |
 | [534](bug-534-the-newest-block-was-open.md) | `eth_blockNumber` named a block that still took transactions | fixed |
 | [535](bug-535-a-gap-that-nobody-heard-of.md) | A client that resent to each gateway in turn never heard "nonce too high" | fixed |
 | [536](bug-536-a-resend-after-a-drop.md) | A resend of a transaction whose block was dropped got "unknown" for ever | fixed |
+| [537](bug-537-the-ops-port-named-teams.md) | The ops port gave anybody the teams' names and use | fixed |
+| [538](bug-538-keys-in-the-clear.md) | API keys were taken over plain HTTP from anywhere | fixed |
+| [539](bug-539-history-in-one-zone.md) | `weft init` put two or three history nodes in one zone, and status said nothing | fixed |
+| [540](bug-540-the-unit-forbade-writes.md) | Under systemd, an added sequencer could not write its note, nor history a shared folder | fixed |
 | [541](recovery-without-a-backup.md) | Without a backup, the loss of the sequencers' disks was final | fixed |
 | [542](bug-542-a-recovery-lost-old-state.md) | After a drop of history, a recovery lost old state that an archive host had | fixed |
-| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | fixed, but for a copy while a gateway is silent, which is a [known issue](../docs/known-issues.md) |
-| [550](bug-550-calls-that-named-the-open-block.md) | A call named the open block in a packed result, in a revert, or with a block override | fixed |
 | [543](bug-543-a-recovery-took-any-genesis.md) | A recovery from a store of history alone took any genesis, chain ID or number of groups | fixed |
 | [544](bug-544-a-lost-recovery-kept-the-bucket.md) | Once the folder of a recovery was lost, nothing could be recovered from its bucket | fixed |
 | [545](bug-545-restarts-ended-a-question.md) | Restarting the sequencers one at a time opened a log that waited for the nodes that keep data | fixed |
 | [546](bug-546-a-recovery-emptied-anothers-folder.md) | A recovery took any folder with a file `ledger` or `teams` for a backup, and deleted its `work` | fixed |
 | [547](bug-547-keys-in-the-backup.md) | `weft recover` could put every private key into the backup | fixed |
 | [548](bug-548-time-confirm-gave-no-reason.md) | `weft time confirm` failed after a minute with only "context deadline exceeded" | fixed |
+| [549](bug-549-already-known-too-soon.md) | A first send, or a copy that comes before any receipt, can be "already known" | fixed, but for a copy while a gateway is silent, which is a [known issue](../docs/known-issues.md) |
+| [550](bug-550-calls-that-named-the-open-block.md) | A call named the open block in a packed result, in a revert, or with a block override | fixed |
 | [551](bug-551-a-block-filter-gave-the-open-block.md) | A block filter gave the hash of a block that still took transactions | fixed |
 | [552](bug-552-late-survivors-after-a-lost-recovery.md) | After a recovery's folder was lost, a second recovery took nothing from late survivors | fixed |
 | [553](bug-553-another-networks-cluster-file.md) | A recovery took another network's cluster file, if the genesis was the same | fixed |
@@ -541,17 +541,6 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
 | [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
 | [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
-| [615](bug-615-an-old-trace-was-null.md) | An old transaction's trace by `erc7562Tracer` was `null` | fixed |
-| [617, 618](bug-617-a-forgotten-delegation.md) | A sponsored wallet was refused after a gateway's restart, and later nonces took a voucher from the first | fixed |
-| [620](bug-620-another-accounts-balance.md) | A refusal gave an authority's balance as the sender's | fixed |
-| [621](bug-621-a-streamed-trace-ignored-an-option.md) | A streamed trace ignored `onlyTopCall` | fixed |
-| [622](bug-622-the-streams-of-a-batch.md) | One batch of traces took a gateway past 2 GB | fixed |
-| [623](bug-623-estimates-held-memory.md) | Estimates, simulations and access lists held memory that no limit counted | fixed |
-| [624](bug-624-a-call-turned-traces-off.md) | One `eth_call` turned compiled traces off, and paged the operator | fixed |
-| [680](bug-680-a-call-waited-with-its-logs.md) | A call waited with megabytes of logs that nothing counted | fixed |
-| [681](bug-681-a-client-paged-the-operator.md) | A client could page the operator by slowing down its own transactions | fixed |
-| [682, 683](bug-682-reads-waited-with-claims.md) | Reads waited with a transaction's claims, and calls with deep stacks, which nothing counted | fixed |
-| [684](bug-684-a-published-deployment.md) | The first team to send a published deployment can stop its wallets | open: [known issue](../docs/known-issues.md) |
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
@@ -559,11 +548,25 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [565](bug-565-what-two-runs-do-not-catch.md) | Two runs do not catch a release that is wrong everywhere, bad memory, or a wrong call or trace | open |
 | [566](bug-566-returning-forerunners-stalled-the-pool.md) | Forerunners that returned stalled the busiest pool | fixed |
 | [567](bug-567-a-stablecoin-passed-for-a-structure.md) | A stablecoin passed for a structure, so all its payments were hot | fixed |
-| [569](bug-569-an-idle-upload-spoiled-its-snapshot.md) | On an idle network, each upload made its snapshot useless for every earlier time | fixed |
 | [568](bug-568-a-backup-without-its-snapshots.md) | A backup that had lost its snapshots was listed as whole, and a whole one expired for it | fixed |
+| [569](bug-569-an-idle-upload-spoiled-its-snapshot.md) | On an idle network, each upload made its snapshot useless for every earlier time | fixed |
 | [570](bug-570-a-chain-that-relays-have-pruned.md) | A gateway or lane that is behind by the retention ends a chain link by link | fixed |
 | [571](bug-571-an-expired-call-was-not-listed.md) | An expired call was missing from the list of its recipient | fixed |
 | [572](bug-572-a-resting-host-passed-a-fork-off.md) | A resting host passed a fork's batch off as the true log's, which then stopped | fixed |
+| [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
+| [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
+| [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
+| [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |
+| [578](bug-578-an-empty-number-ended-a-voucher.md) | `weft_sponsorSender` took an empty string for 0 gas, and ended the voucher | fixed |
+| [579](bug-579-a-folder-that-was-given-away.md) | A replaced node's folder that had been linked to another node was deleted when that node stopped | fixed |
+| [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
+| [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |
+| [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | fixed |
+| [583](bug-583-the-oldest-upload-was-removed.md) | A young backup removed the upload that a restore needed for old state | fixed |
+| [600](bug-600-an-idle-groups-snapshot-was-spoiled-after-a-drop.md) | After a drop, an idle group's next entry made the whole backup useless | fixed |
+| [601](bug-601-a-drop-forgot-a-removed-group.md) | A drop deleted what a backup needed for a group that had been removed | fixed |
+| [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
+| [603](bug-603-position-0-meant-no-snapshot.md) | The first upload of an import was listed as whole, and recovered nothing | fixed |
 | [604](bug-604-an-order-to-delete-never-expired.md) | A machine that woke from a freeze deleted a group's last store | fixed |
 | [605](bug-605-a-kill-missed-a-crashing-node.md) | `weft up kill` did nothing to a crashing node, whose folder was then deleted | fixed |
 | [606](bug-606-a-restore-read-the-ledger-twice.md) | A restore failed if the running backup renewed its ledger meanwhile | fixed |
@@ -572,54 +575,50 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [609](bug-609-a-recovery-gave-up-a-removed-groups-snapshots.md) | A recovery set aside the kept snapshots of a removed group | fixed |
 | [610](bug-610-an-upload-seemed-stalled.md) | Once much state had left a group, none of its uploads ended | fixed |
 | [611](bug-611-verify-saw-no-index.md) | `weft verify --group` failed for an idle group after a drop | fixed |
-| [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
-| [637](bug-637-a-page-of-the-stream-never-ended.md) | The stream stopped for every reader who resumed before a batch that deploys contracts and calls them | fixed |
-| [638](bug-638-a-repeated-deletion-answered-404.md) | On a store that answers 404 to a repeated deletion, proofs stopped | fixed |
-| [632](bug-632-a-stuck-replacement-blocked-its-set.md) | A replacement that never got ready kept its group at one copy | fixed |
-| [633](bug-633-the-only-gateway-was-never-healed.md) | The only gateway was never healed if its replacement failed too | fixed |
-| [634](bug-634-a-drain-waited-for-a-silent-zone.md) | A drain never ended if a zone fell silent during a healing | fixed |
-| [635](bug-635-a-drain-waited-for-a-dead-heir.md) | A drain waited for a dead replacement, and then left an extra sequencer | fixed |
-| [636](bug-636-a-machine-forgot-who-it-was.md) | A joined machine took no orders once it had another machine's cluster file | fixed |
-| [660](bug-660-a-machine-lost-the-sequencers.md) | A machine that was away while every sequencer was replaced stayed silent | fixed |
-| [705](bug-705-an-upgrade-shut-weft-up-out.md) | `weft upgrade` shut out each `weft up` that had not been restarted | fixed |
-| [573](bug-573-a-replacement-that-cannot-run.md) | A replacement that could not run had the old transaction refused, and a deadline in microseconds never passed | fixed |
-| [580](bug-580-first-transactions-at-the-brake.md) | First transactions of a slow group's accounts waited behind that group's whole load | fixed |
-| [581](bug-581-a-backlog-at-a-slow-gateway.md) | A backlog drains at the pace of the slowest gateway | [known issue](../docs/known-issues.md) |
-| [582](bug-582-hedged-sends-are-never-refused.md) | A client that hedges its sends is hardly ever refused | fixed |
-| [583](bug-583-the-oldest-upload-was-removed.md) | A young backup removed the upload that a restore needed for old state | fixed |
-| [706](bug-706-a-tokens-transfers-vanished.md) | The console hid a token's transfers after 25 other transactions | fixed |
-| [702](bug-702-a-hung-log-stopped-its-node.md) | A hung disk stopped a node at its next log line | fixed |
-| [703](bug-703-a-repeated-recovery-charged-twice.md) | A recovery that was repeated with a later end charged every team twice | fixed |
-| [704](bug-704-an-old-recovery-took-a-newer-log.md) | Version 4's `weft recover` ended a log under rules 5, which it could not restore | fixed |
-| [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
 | [612](bug-612-an-expired-authorization-stayed-pending.md) | An expired authorization left its wallet's `pending` nonce too high for good | fixed |
 | [613](bug-613-a-failed-payment-was-not-listed.md) | A payment that lacked funds was missing from its recipient's list, and from `trace_filter` | fixed |
 | [614](bug-614-an-ended-transaction-was-said-to-wait.md) | `weft_status` called a committed transaction waiting, and not saved | fixed |
-| [619](bug-619-imported-code-at-a-precompile.md) | Imported code at a precompile's address was hidden from contracts, without a word | fixed |
-| [600](bug-600-an-idle-groups-snapshot-was-spoiled-after-a-drop.md) | After a drop, an idle group's next entry made the whole backup useless | fixed |
-| [601](bug-601-a-drop-forgot-a-removed-group.md) | A drop deleted what a backup needed for a group that had been removed | fixed |
-| [602](bug-602-an-uploads-label-was-read-as-a-log.md) | `--upload` to history's own store stopped history, and every restore | fixed |
-| [603](bug-603-position-0-meant-no-snapshot.md) | The first upload of an import was listed as whole, and recovered nothing | fixed |
-| [576](bug-576-a-forerunner-ran-settled-failures.md) | A forerunner ran a chain of failed deployments that were long settled, fell 5 s behind, and then skipped entries | fixed |
-| [574](bug-574-copies-of-a-backup-swept-each-other.md) | Two copies of a backup's folder deleted each other's uploads | fixed |
-| [577](bug-577-a-full-host-filled-its-disk-with-errors.md) | A host whose disk was full wrote 21 KB of errors a second to that disk | fixed |
-| [578](bug-578-an-empty-number-ended-a-voucher.md) | `weft_sponsorSender` took an empty string for 0 gas, and ended the voucher | fixed |
-| [579](bug-579-a-folder-that-was-given-away.md) | A replaced node's folder that had been linked to another node was deleted when that node stopped | fixed |
+| [615](bug-615-an-old-trace-was-null.md) | An old transaction's trace by `erc7562Tracer` was `null` | fixed |
 | [616](bug-616-a-rival-that-cannot-run.md) | A rival that was itself refused had the waiting transaction refused | fixed |
+| [617, 618](bug-617-a-forgotten-delegation.md) | A sponsored wallet was refused after a gateway's restart, and later nonces took a voucher from the first | fixed |
+| [619](bug-619-imported-code-at-a-precompile.md) | Imported code at a precompile's address was hidden from contracts, without a word | fixed |
+| [620](bug-620-another-accounts-balance.md) | A refusal gave an authority's balance as the sender's | fixed |
+| [621](bug-621-a-streamed-trace-ignored-an-option.md) | A streamed trace ignored `onlyTopCall` | fixed |
+| [622](bug-622-the-streams-of-a-batch.md) | One batch of traces took a gateway past 2 GB | fixed |
+| [623](bug-623-estimates-held-memory.md) | Estimates, simulations and access lists held memory that no limit counted | fixed |
+| [624](bug-624-a-call-turned-traces-off.md) | One `eth_call` turned compiled traces off, and paged the operator | fixed |
 | [625](bug-625-a-replay-keeps-the-whole-past.md) | A replay of history needed disk for the whole past | fixed |
 | [626](bug-626-a-copy-that-cannot-fit.md) | A host began a copy that could not fit, and the remains stopped it | fixed |
 | [627](bug-627-a-relay-needs-disk-for-two.md) | A relay that was away needs disk for two archives | open; its crash is fixed |
 | [628](bug-628-a-host-at-its-floor-frees-nothing.md) | A host at its floor never frees what has expired | open |
 | [629](bug-629-a-relay-copies-for-ever.md) | A relay whose copy outlasted the retention copied for ever | fixed |
+| [630](bug-630-weft-up-on-a-full-disk.md) | `weft up` could not start on a full disk | fixed |
 | [631](bug-631-large-spills-take-the-floor.md) | Large spills wrote through the disk's floor | fixed |
+| [632](bug-632-a-stuck-replacement-blocked-its-set.md) | A replacement that never got ready kept its group at one copy | fixed |
+| [633](bug-633-the-only-gateway-was-never-healed.md) | The only gateway was never healed if its replacement failed too | fixed |
+| [634](bug-634-a-drain-waited-for-a-silent-zone.md) | A drain never ended if a zone fell silent during a healing | fixed |
+| [635](bug-635-a-drain-waited-for-a-dead-heir.md) | A drain waited for a dead replacement, and then left an extra sequencer | fixed |
+| [636](bug-636-a-machine-forgot-who-it-was.md) | A joined machine took no orders once it had another machine's cluster file | fixed |
+| [637](bug-637-a-page-of-the-stream-never-ended.md) | The stream stopped for every reader who resumed before a batch that deploys contracts and calls them | fixed |
+| [638](bug-638-a-repeated-deletion-answered-404.md) | On a store that answers 404 to a repeated deletion, proofs stopped | fixed |
 | [639](bug-639-a-deadline-behind-a-dry-run.md) | A deadline was ignored while a dry run waited for a group | fixed |
-| [670](bug-670-a-stream-resumed-on-another-log.md) | After a recovery, a stream resumed on other transactions without a word | fixed |
 | [640](bug-640-a-backlog-takes-the-lane.md) | A backlog sent every call to the lane, and did not end | fixed for a backlog of many senders; the rest is a [known issue](../docs/known-issues.md) |
 | [641](bug-641-a-wait-for-a-nonce-is-no-overload.md) | Gateways refused scattered nonces that only waited their turn | fixed |
 | [642](bug-642-refusals-after-a-pause.md) | A group's pause got transactions refused, far below the limits | fixed with 641 |
+| [660](bug-660-a-machine-lost-the-sequencers.md) | A machine that was away while every sequencer was replaced stayed silent | fixed |
+| [670](bug-670-a-stream-resumed-on-another-log.md) | After a recovery, a stream resumed on other transactions without a word | fixed |
+| [671](bug-671-a-nonce-without-a-gap-was-queued.md) | `txpool_content` called a transaction queued though no nonce was missing | fixed |
+| [680](bug-680-a-call-waited-with-its-logs.md) | A call waited with megabytes of logs that nothing counted | fixed |
+| [681](bug-681-a-client-paged-the-operator.md) | A client could page the operator by slowing down its own transactions | fixed |
+| [682, 683](bug-682-reads-waited-with-claims.md) | Reads waited with a transaction's claims, and calls with deep stacks, which nothing counted | fixed |
+| [684](bug-684-a-published-deployment.md) | The first team to send a published deployment can stop its wallets | open: [known issue](../docs/known-issues.md) |
 | [700](bug-700-a-forwarded-resend-is-refused.md) | A gateway refused a transaction that waited in its own pool, and then ran it | fixed |
 | [701](bug-701-a-deadline-in-the-lane.md) | A deadline was ignored while the lane had the job | fixed |
-| [671](bug-671-a-nonce-without-a-gap-was-queued.md) | `txpool_content` called a transaction queued though no nonce was missing | fixed |
+| [702](bug-702-a-hung-log-stopped-its-node.md) | A hung disk stopped a node at its next log line | fixed |
+| [703](bug-703-a-repeated-recovery-charged-twice.md) | A recovery that was repeated with a later end charged every team twice | fixed |
+| [704](bug-704-an-old-recovery-took-a-newer-log.md) | Version 4's `weft recover` ended a log under rules 5, which it could not restore | fixed |
+| [705](bug-705-an-upgrade-shut-weft-up-out.md) | `weft upgrade` shut out each `weft up` that had not been restarted | fixed |
+| [706](bug-706-a-tokens-transfers-vanished.md) | The console hid a token's transfers after 25 other transactions | fixed |
 | [710](bug-710-a-vote-that-was-forgotten.md) | A host forgot a replica's vote, and answered from its wrong store | fixed |
 
 ## Earlier bugs
