@@ -30,12 +30,22 @@ We ran all six seeds several times, each on four cores of its own, and counted t
 |---|---|---|---|
 | As it was | 13 of 36 | 4 to 42 | 0 to 10 |
 | First guess: too few reads of values that have changed. So one is changed, and read 20 times a second | 19 of 42 | 27 to 87 | 0 to 10, and once 56 |
-| The host is also left alone for 4 s longer | STALE |
+| The host is also left alone for 4 s longer | 24 of 24, with 3 to 158 wrong answers each | 163 to 265 | 163 to 224 |
 
 The guess was wrong, and the last column showed it: the planted host was not answering at all. A host that starts waits up to 3 s for its replicas to compare its store, and the cut lasted 1 to 2 s.
 So the wrong answers came only in the moment between the end of the cut and the host's catching up. By the first row's rates, all six seeds missed in about one run of 40.
 
 It also means that the random scenario `stale-host` had stopped testing the guard that it is named for, on honest builds too. The scenario `disks`, whose cut lasts 7 s, still did.
+
+## Why the bystander of a flood of handshakes waited
+
+`TestHandshakesDoNotHoldUpOtherClients` failed again, with a wait of 6.2 s. Its control, which sends no handshake, waited 2.4 s. We had suspected the disk.
+The test now prints the slowest call's timeline, which showed the gateway taking 11 to 50 ms of such waits. The flood's 12,000 goroutines ran in the bystander's own process, so the time went in the test.
+In three of four attacks that we then ran, the bystander made no call at all before the flood ended, and the test passed without having checked anything.
+
+The flood is now a process of its own, on the same four cores, with the same connections, time and limit. In three runs the longest waits were 98 to 227 ms, and more handshakes were answered: 4,760 to 4,921, against 258 to 3,624.
+
+A mistake of ours: we ran two of these at once. Each binds 12,000 of the machine's 28,000 ports, so the networks beside them could open no connection, and three scenarios failed for that. One at a time leaves enough.
 
 ## Another failure by chance
 
