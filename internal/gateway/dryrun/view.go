@@ -35,6 +35,8 @@ type View struct {
 	slow   bool // its runs are in the slow class
 	lacked int  // rounds that fetched code
 
+	patience time.Duration // see SetPatience
+
 	// Of the round in progress:
 	guesses  []guess // in the order of their first use
 	guessed  map[entry.Key]int
@@ -99,12 +101,18 @@ func (v *View) Code(ctx context.Context, address common.Address) ([]byte, error)
 
 // awaitCode waits for code as a read waits for a key. A group that is suspected may only be slow, and one that is down may return.
 func (v *View) awaitCode(ctx context.Context, address common.Address, hash common.Hash) ([]byte, error) {
-	for {
-		code, err := v.runner.Code(ctx, address, hash)
-		if _, blocked := errors.AsType[Blocked](err); !blocked || !wait.For(ctx, stragglers) {
-			return code, err
+	fetch := func(ctx context.Context) ([]byte, error) {
+		for {
+			code, err := v.runner.Code(ctx, address, hash)
+			if _, blocked := errors.AsType[Blocked](err); !blocked || !wait.For(ctx, stragglers) {
+				return code, err
+			}
 		}
 	}
+	return inTime(ctx, v, fetch, func(ctx context.Context) error {
+		_, err := fetch(ctx)
+		return err
+	})
 }
 
 func (v *View) startRound(round int) {
@@ -239,7 +247,12 @@ func (v *View) fetch(ctx context.Context) ([]Answer, error) {
 	for i, g := range v.guesses {
 		keys[i] = g.key
 	}
-	return v.runner.source.Read(ctx, v.at, keys)
+	needed := keys[0]
+	read := func(ctx context.Context) ([]Answer, error) { return v.runner.source.Read(ctx, v.at, keys) }
+	return inTime(ctx, v, read, func(ctx context.Context) error {
+		_, err := v.Get(ctx, needed)
+		return err
+	})
 }
 
 func (v *View) learn(g guess, value common.Hash) {

@@ -2,11 +2,14 @@ package calls
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/tracing"
 
 	"weft.dev/weft/internal/evm"
+	"weft.dev/weft/internal/gateway/dryrun"
 	"weft.dev/weft/internal/gateway/identity"
 	"weft.dev/weft/internal/gateway/share"
 )
@@ -15,11 +18,12 @@ import (
 // Such a record may hide a choice that was made by the gas, so a run that differs at all is judged by its evm.Choices too.
 //
 // That takes dozens of runs, and the cores take all of a client's calls in turn. So until a try differs a judge keeps only summaries,
-// and it then waits for one of its client's few turns. The caller must call end.
+// and it then waits for one of its client's few turns. It gives that back before a long wait for state. The caller must call end.
 type gasJudge struct {
 	s      *Simulation
 	most   uint64
 	wanted summary // with the most gas
+	stalls int     // how often it has given its turn back
 
 	// These are set when the first try differs.
 	ends    []func() // give back its turn and its memory
@@ -42,6 +46,9 @@ const (
 	partBytes = 5
 )
 
+// firstPatience is how long a judge keeps its turn while it waits for state. That doubles each time, so distant hosts cost it only a few fresh starts.
+const firstPatience = 50 * time.Millisecond
+
 // judging is the source, as in share.Work, whose turns the judges take.
 type judging struct{}
 
@@ -49,9 +56,26 @@ func (j *gasJudge) end() {
 	for _, end := range j.ends {
 		end()
 	}
+	j.s.View.SetPatience(0)
+	*j = gasJudge{s: j.s, most: j.most, wanted: j.wanted, stalls: j.stalls, wanting: j.wanting}
 }
 
 func (j *gasJudge) isEnough(ctx context.Context, gas uint64) (bool, error) {
+	for {
+		isEnough, err := j.try(ctx, gas)
+		stalled, ok := errors.AsType[dryrun.Stalled](err)
+		if !ok {
+			return isEnough, err
+		}
+		j.end()
+		j.stalls++
+		if err := stalled.Await(ctx); err != nil {
+			return false, err
+		}
+	}
+}
+
+func (j *gasJudge) try(ctx context.Context, gas uint64) (bool, error) {
 	ran, err := j.run(ctx, gas)
 	if err != nil {
 		return false, err
@@ -61,7 +85,7 @@ func (j *gasJudge) isEnough(ctx context.Context, gas uint64) (bool, error) {
 		return got.equals(j.wanted), nil
 	}
 	isEnough, err := j.differsOnlyByItsGas(ctx, gas)
-	if !isEnough {
+	if !isEnough && err == nil {
 		j.wanting = append(j.wanting, got)
 	}
 	return isEnough, err
@@ -106,6 +130,7 @@ func (j *gasJudge) prepare(ctx context.Context) error {
 		return err
 	}
 	j.ends = append(j.ends, func() { endTurn(0) }) // the cores charge for its runs
+	j.s.View.SetPatience(firstPatience << j.stalls)
 	j.choices = new(choiceList)
 	all, err := j.trace(ctx, j.most, j.path.Hooks)
 	if err != nil {

@@ -3,6 +3,7 @@ package calls
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,62 @@ func TestEstimatesThatWaitHoldOnlyWhatIsCounted(t *testing.T) {
 		}
 		if running.Wait(); pool.Held("client") != 0 {
 			t.Errorf("%d bytes are still counted", pool.Held("client"))
+		}
+	})
+}
+
+// A halfDownSource has only empty keys. It tells of one account's only once its group is back.
+type halfDownSource struct {
+	dryrun.Source
+	far  common.Address
+	back chan struct{}
+}
+
+func (s halfDownSource) Read(ctx context.Context, at entry.Position, keys []entry.Key) ([]dryrun.Answer, error) {
+	if slices.ContainsFunc(keys, func(k entry.Key) bool { return k.Address == s.far }) {
+		select {
+		case <-s.back:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return distantSource{}.Read(ctx, at, keys)
+}
+
+// Bug 750. Each call logs whether it has much gas, and reads an account's balance only with a middling amount, which is tried during its turn.
+func TestEstimatesThatWaitForAGroupHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, near, to := halfDownSource{far: common.Address{0xf1}, back: make(chan struct{})}, common.Address{0xf2}, common.Address{7}
+		pool := share.NewPool(64 << 20)
+		ctx := share.WithMemory(identity.With(t.Context(), "client"), pool, "client")
+		engine := Engine{&ethapi.Backend{Runner: dryrun.On(source, 1), Work: share.NewWork(4)}}
+		estimate := func(reads common.Address) uint64 {
+			p := program.New().Push(8_000_000).Op(vm.GAS, vm.LT, vm.DUP1, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.LOG0)
+			p.Push(1_000_000).Op(vm.GAS, vm.GT, vm.AND).Push(reads).Op(vm.MUL, vm.BALANCE)
+			s := &Simulation{Engine: engine, View: engine.Runner.At(1), Message: evm.Message{To: &to, Call: true}, Overrides: StateOverrides{to: {Code: NewHashedCode(p.Bytes())}}}
+			gas, failed, err := s.leastGas(ctx, 0, evm.MaxTxGas)
+			if err != nil || failed != nil {
+				t.Errorf("an estimate gives %v, %v", failed, err)
+			}
+			return gas
+		}
+		want, waited := estimate(near), make(chan uint64, 12)
+		for range cap(waited) {
+			go func() { waited <- estimate(source.far) }()
+		}
+		time.Sleep(time.Second)
+		if len(waited) != 0 || pool.Held("client") > 1<<20 {
+			t.Errorf("%d estimates have not waited, and the others hold %d bytes", len(waited), pool.Held("client"))
+		}
+		began := time.Now()
+		time.AfterFunc(10*time.Second, func() { close(source.back) })
+		if estimate(near); time.Since(began) > time.Second {
+			t.Errorf("an estimate that does not need the group took %v", time.Since(began))
+		}
+		for range cap(waited) {
+			if got := <-waited; got != want {
+				t.Errorf("after its wait an estimate gives %d, and not %d", got, want)
+			}
 		}
 	})
 }
