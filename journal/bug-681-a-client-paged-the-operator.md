@@ -16,6 +16,6 @@ An *ordinary* transaction is light, and has not waited for its quota. Its time c
 A gateway of an earlier release reports neither figure, and a network of only those pages as before.
 
 **Cost.** A scrape looks at every transaction in the pool. A fault that slows down only heavy transactions, or only the wait for a nonce, no longer pages.
-A client that really overloads the network within its quota still does, as it should. So does one that fills a group's disk.
+A client that really overloads the network within its quota still does, as it should. So does one that fills a group's disk, or makes its light calls slow ([bug 751](bug-751-light-calls-can-still-page.md)).
 
 **Tests.** `go test ./internal/gateway/txpool -run IsNoOrdinaryBacklog`, and `monitoring/alerts_test.yml`.

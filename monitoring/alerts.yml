@@ -91,7 +91,8 @@ groups:
         annotations:
           summary: No gateway is ready.
 
-      # This and the next are silent while the only slow transactions are those that their own clients have made slow.
+      # This and the next are silent while the only slow transactions are heavy, or wait for a nonce or their quota.
+      # A client can still make its light ones slow, as behind its own heavy one (bug 751).
       - alert: WeftSlowReceipts
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(weft_gateway_step_seconds_bucket{step="total"}[2m]))) > 0.1

@@ -120,3 +120,20 @@ func TestATeamAtItsQuotaMayMoveAnyNumberOfSlots(t *testing.T) {
 		}
 	})
 }
+
+// Every entry of the queue is the team's own. Each call clears the next one, but all are predicted on its present head.
+func TestATeamAtItsQuotaSendsABurstToItsOwnQueue(t *testing.T) {
+	known.Bug(t, 753).FailsWith("only 1 of 10")
+	admitted := 0
+	synctest.Test(t, func(t *testing.T) {
+		n, _ := atItsQuota(t)
+		for tx := range byte(10) {
+			if n.admitsMove(tx) {
+				admitted++
+			}
+		}
+	})
+	if admitted != 10 {
+		t.Errorf("only %d of 10 calls are under way", admitted)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"weft.dev/weft/internal/model/cluster"
 	"weft.dev/weft/internal/model/entry"
 	"weft.dev/weft/internal/model/protocol"
+	"weft.dev/weft/lab/known"
 )
 
 const walletIP = "192.0.2.7"
@@ -135,4 +136,20 @@ func TestAGatewayThatWasAwayLearnsOfAVoucherThatHasEndedAndBeenForgotten(t *test
 	}
 	n.syncAll()
 	n.expectPayer(t, "afterwards", cluster.Anonymous, foreign, use{gas: 1})
+}
+
+// The voucher has room for one of two payments. The second can't run before the first, which then has to wait for it to give the gas back.
+func TestAVoucherGoesToItsSendersEarliestNonce(t *testing.T) {
+	known.Bug(t, 752).FailsWith("a later nonce holds the voucher")
+	n := newNetwork(1, cluster.Quota{StateBytes: cluster.Unlimited})
+	n.change(t, protocol.TeamChange{Name: "a", Add: true})
+	n.vouch(t, "a", user, 100, 100)
+	n.syncAll()
+	admit := func(nonce uint64) *protocol.Refusal {
+		_, refusal := n.meters[0].admit(walletIP, &foreign, use{gas: 100, tx: &evm.Tx{Message: evm.Message{From: user, To: &foreign, Nonce: nonce}}})
+		return refusal
+	}
+	if second, first := admit(1), admit(0); second == nil && first != nil {
+		t.Errorf("a later nonce holds the voucher, and the first gets %v", first)
+	}
 }

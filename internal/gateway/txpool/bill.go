@@ -23,6 +23,7 @@ type bill struct {
 
 	unread       time.Duration      // see Request
 	wasPostponed bool               // so its delay may be its client's doing
+	isUnadmitted bool               // from when it is postponed until it is sent. See holdsBack
 	postponedIn  *step.FIFO[jobRef] // from then until it passes its turn on
 
 	overQuota *protocol.Refusal // the last for its quota or its key, which is for the job's own client alone
@@ -109,7 +110,8 @@ func (p *Pool) mayLead(j *job) bool {
 // postpone has a job wait until its client has less at stake. Each try costs a run, so such jobs don't poll: they queue for each payer, and the
 // first is woken when a job with a stake ends, or one from the queue passes its turn on. A stake also shrinks in other ways, so one tries at each tick.
 func (p *Pool) postpone(j *job) {
-	j.postponedIn = nil                                                           // the next would fare no better
+	j.postponedIn = nil // the next would fare no better
+	j.isUnadmitted = true
 	if p.config.IsInquiring != nil && p.config.IsInquiring(j.client.name, j.tx) { // it needs none of the others to end
 		p.rest(j, forOwners)
 		return

@@ -169,3 +169,34 @@ func TestACallIsNotRefusedForWhatItsStaleAuthorizationWouldDo(t *testing.T) {
 	g.takeFrom(keyless, stale.delegating(factory, 0, stale.address())).runs(time.Second)
 	g.takeFrom(keyless, fresh.delegating(factory, 0, fresh.address())).isRefused(time.Second, "may not deploy")
 }
+
+// Bug 754. The first nonce's runs take longer, so each time that it tried again the second would come to the quota before it.
+func TestALaterNonceLeavesTheQuotaToAPostponedOne(t *testing.T) {
+	slow, hot := addressIn(0, "slow"), addressIn(0, "hot")
+	n := start(t, setup{contracts: map[common.Address]cluster.Account{
+		slow: {Code: burn(program.New()).Bytes()}, hot: {Code: program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE).Bytes()}}})
+	n.perGas = time.Nanosecond
+	g, a := n.gateways[0], n.newAccount()
+	g.take(a.light(0, hot, nil)).runs(time.Second)
+	n.heat(entry.Key{Address: hot})
+	tries, overtook := 0, 0
+	g.refuses = func(_ string, predicted *evm.Result) *protocol.Refusal {
+		if isFirst := predicted.GasUsed > 1_000_000; isFirst {
+			if tries++; tries < 4 {
+				return protocol.Postponed
+			}
+		} else if tries == 0 {
+			return protocol.Postponed
+		} else if tries < 4 {
+			overtook++
+		}
+		return nil
+	}
+	first := g.take(a.call(1, slow, nil))
+	second := g.take(a.light(2, hot, nil))
+	first.runs(5 * time.Second)
+	if second.runs(time.Second); overtook != 0 {
+		t.Errorf("the second nonce was admitted %d times before the first", overtook)
+	}
+	n.isLeftEmpty()
+}

@@ -170,6 +170,9 @@ func (j *job) waitsForSender() bool {
 	return j.sender != nil && (j.state == awaitingNonce || j.sender.known && j.tx.Nonce > j.sender.next)
 }
 
+// holdsBack reports whether its sender's later nonces must wait for the job. While it tries its quota again, they would take the very room that it needs.
+func (j *job) holdsBack() bool { return j.state.isWaiting() || j.isUnadmitted }
+
 // A jobRef is a job for as long as that stays in its state.
 type jobRef struct {
 	j     *job
@@ -191,7 +194,7 @@ func (p *Pool) setState(j *job, next state) {
 		j.queue.Remove(&j.place)
 		j.queue = nil
 	}
-	wasWaiting := j.state.isWaiting()
+	heldBack := j.holdsBack()
 	if j.waitsForSender() {
 		j.freedAt = p.clock.Now()
 	}
@@ -228,7 +231,8 @@ func (p *Pool) setState(j *job, next state) {
 	if j.isOverdue && next <= queued {
 		p.room.overdue.Push(j.ref())
 	}
-	if wasWaiting && !next.isWaiting() {
+	j.isUnadmitted = j.isUnadmitted && next < atLane
+	if heldBack && !j.holdsBack() {
 		p.wakeSuccessors(j)
 	}
 }

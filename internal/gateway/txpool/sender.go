@@ -168,7 +168,7 @@ func (s *sender) isNext(j *job) bool {
 // holdsUp reports whether the job follows one that waits.
 func (s *sender) holdsUp(j *job) bool {
 	before := s.jobs.Last(s.next, j.tx.Nonce)
-	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.state.isWaiting() })
+	return len(before) > 0 && !slices.ContainsFunc(before, func(other *job) bool { return !other.holdsBack() })
 }
 
 // isChained reports whether the job should follow its sender's earlier ones in the lane, where a link costs no round trip.
