@@ -541,20 +541,6 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [558](bug-558-tracers-saw-stand-ins.md) | A tracer in JavaScript saw an old nonce, and that every account exists | fixed |
 | [559](bug-559-traces-in-other-formats.md) | One cheap transaction made `trace_block` fail for good, and typed clients could not read a reverted creation | fixed |
 | [560](bug-560-failures-shown-as-facts.md) | The console showed a wrong amount of a token whose group was down, and other failures as facts | fixed |
-| [615](bug-615-an-old-trace-was-null.md) | An old transaction's trace by `erc7562Tracer` was `null` | fixed |
-| [617, 618](bug-617-a-forgotten-delegation.md) | A sponsored wallet was refused after a gateway's restart, and later nonces took a voucher from the first | fixed |
-| [750](bug-750-waiting-estimates-kept-their-turns.md) | Estimates that waited for a group stopped their client's others | fixed |
-| [751](bug-751-light-calls-can-still-page.md) | A client's light calls can still page the operator | open |
-| [752 to 754](bug-752-nonces-compete-for-a-quota.md) | A client's own transactions compete for a voucher, or for the room that they clear | 754 fixed, the others open |
-| [620](bug-620-another-accounts-balance.md) | A refusal gave an authority's balance as the sender's | fixed |
-| [621](bug-621-a-streamed-trace-ignored-an-option.md) | A streamed trace ignored `onlyTopCall` | fixed |
-| [622](bug-622-the-streams-of-a-batch.md) | One batch of traces took a gateway past 2 GB | fixed |
-| [623](bug-623-estimates-held-memory.md) | Estimates, simulations and access lists held memory that no limit counted | fixed |
-| [624](bug-624-a-call-turned-traces-off.md) | One `eth_call` turned compiled traces off, and paged the operator | fixed |
-| [680](bug-680-a-call-waited-with-its-logs.md) | A call waited with megabytes of logs that nothing counted | fixed |
-| [681](bug-681-a-client-paged-the-operator.md) | A client could page the operator by slowing down its own transactions | fixed |
-| [682, 683](bug-682-reads-waited-with-claims.md) | Reads waited with a transaction's claims, and calls with deep stacks, which nothing counted | fixed |
-| [684](bug-684-a-published-deployment.md) | The first team to send a published deployment can stop its wallets | open: [known issue](../docs/known-issues.md) |
 | [561](bug-561-a-block-of-long-reverts.md) | History held a whole block's revert reasons in memory, several times over and without a bound | fixed |
 | [562](bug-562-a-start-cleared-the-whole-heap.md) | About one start in fifty took up to 1.5 GiB for a moment | fixed |
 | [563](bug-563-a-restart-that-upgraded-nothing.md) | `weft restart` reported success, though nodes still ran the old release | fixed |
@@ -634,6 +620,9 @@ Each one's page has its cause, its fix and its tests. There is no bug 165: it tu
 | [705](bug-705-an-upgrade-shut-weft-up-out.md) | `weft upgrade` shut out each `weft up` that had not been restarted | fixed |
 | [706](bug-706-a-tokens-transfers-vanished.md) | The console hid a token's transfers after 25 other transactions | fixed |
 | [710](bug-710-a-vote-that-was-forgotten.md) | A host forgot a replica's vote, and answered from its wrong store | fixed |
+| [750](bug-750-waiting-estimates-kept-their-turns.md) | Estimates that waited for a group stopped their client's others | fixed |
+| [751](bug-751-light-calls-can-still-page.md) | A client's light calls can still page the operator | open |
+| [752 to 754](bug-752-nonces-compete-for-a-quota.md) | A client's own transactions compete for a voucher, or for the room that they clear | 754 fixed, the others open |
 
 ## Earlier bugs
 

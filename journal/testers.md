@@ -175,7 +175,7 @@ These testers shared eight cores, often with a load average of over 70. So they 
 | The fixes of sends and reads | Two regressions, on the page of [582](bug-582-hedged-sends-are-never-refused.md) | 1,659 transactions with resends, rivals and deadlines at three gateways: none ran after its last refusal or its deadline. Only 12 were refused for load. 2,165 first sends got their hashes while sequencers failed. Gateways of two releases together. 550, 613, 637 and 670 |
 | The new fixes of backups | What was left of [607](bug-607-a-lost-store-of-uploads.md) and [608](bug-608-a-lost-bucket-of-history.md), and a regression of [601](bug-601-a-drop-forgot-a-removed-group.md) that cost a group its archive hosts | Backups that the fourth release's real binary had spoiled (600, 601, 602, 609). Also 552, 603 and 605. 96, 604, 606 and 610 were not run |
 | The fixes of full disks and healing | [740](bug-740-a-new-host-made-its-group-full.md), also after damage, [741](bug-741-a-drain-waited-for-a-host-at-its-floor.md) and [742](bug-742-a-given-up-copy-blocks-the-healing.md). No loss | Replays under load, with wipes and kills: 8,183 receipts, and `weft verify` found nothing |
-| The fixes of quotas, alerts and memory | Three waits and a page, which are [listed below](#open-and-not-yet-among-the-known-issues) | 2,920 calls and estimates equal the fourth release's. Streamed traces. No team passed its quota with another's slots. No flood of memory was run |
+| The fixes of quotas, alerts and memory | [750](bug-750-waiting-estimates-kept-their-turns.md), a regression; [751](bug-751-light-calls-can-still-page.md); [752 to 754](bug-752-nonces-compete-for-a-quota.md) | 2,920 calls and estimates equal the fourth release's. Streamed traces. No team passed its quota with another's slots. No flood of memory was run |
 
 Leads that were seen:
 - After each recovery, a lone restored sequencer asked for `weft confirm`, and said that its machine had restarted, which it had not.
@@ -295,10 +295,6 @@ A model collected these from the journal and the manual. None has a marked test.
 | A cold mint with round trips of 20 ms had a p99 of up to 6.9 s | [The lane's waste](the-lanes-waste.md) |
 | A step in the load fills a lane on one core | [640](bug-640-a-backlog-takes-the-lane.md) |
 | A lane may go on reserving keys for a transaction that has ended elsewhere | [701](bug-701-a-deadline-in-the-lane.md) |
-| Eight estimates that wait for a group hold up their client's estimates of other groups, against P5. This is a regression (3 of 3) | [623](bug-623-estimates-held-memory.md) |
-| A team at its quota of state gets about 18 calls a second on one queue, or 1.5 with one sender. The rest wait for 15 s or more, and some are refused. The fourth release refused them sooner | [495](bug-495-a-lane-clears-other-slots.md) |
-| Later nonces hold a voucher's gas, so payments that it covers stall for up to 12 s | [617](bug-617-a-forgotten-delegation.md) |
-| A light call behind its client's own heavy one counts as ordinary, so by the metrics that client can still page the operator | [681](bug-681-a-client-paged-the-operator.md) |
 | Of two rivals neither runs, if the replacement expires | [573](bug-573-a-replacement-that-cannot-run.md) |
 | Refusals for a client's logs, and for credits that are late | [Weakened promises](weakened-promises.md) |
 
