@@ -55,7 +55,7 @@ func placeFlags(cmd *cobra.Command, n *cluster.Node) (machine *string, share *bo
 // can lose the last copy. Use it for a group that will be restored from a backup, or for history that is to be given up.
 // See journal/bug-10-replace-removes-the-last-history.md.
 func forceFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("force", false, "drop a host even though no other of its group is caught up")
+	return cmd.Flags().Bool("force", false, "drop a host even though no other of its group is caught up, or the last history node or archive host")
 }
 
 func nodeListCommand() *cobra.Command {
@@ -154,7 +154,7 @@ func nodeReplaceCommand() *cobra.Command {
 		Use:   "replace OLD NEW",
 		Short: "Add a node like an old one, wait until it is ready, and remove the old one",
 		Long: "Add a node like an old one, wait until it is ready, and remove the old one.\n" +
-			"With the same name twice, a host, relay, gateway or lane just gets other addresses.\n" +
+			"With the same name twice, a host, relay, gateway, lane or forerunner just gets other addresses.\n" +
 			"With the same name twice and only --zone, any node just gets that zone.\n" +
 			"A node that has only lost its disk needs no command: start it again.",
 		Args: cobra.ExactArgs(2),

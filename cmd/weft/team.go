@@ -27,7 +27,7 @@ func teamCommand() *cobra.Command {
 		Use:   "team",
 		Short: "Manage the teams, API keys and quotas of a live network",
 		Long: "Manage the teams, API keys and quotas of a live network, through the log.\n" +
-			"A client without a key is charged to the sponsor of the contract that it calls, or else to the team " + cluster.Anonymous + ".",
+			"A client without a key is charged to the team whose voucher it has, or to the sponsor of the contract that it calls,\nor else to the team " + cluster.Anonymous + ".",
 	}
 	cmd.AddCommand(teamAddCommand(), teamListCommand(), teamSetCommand(), teamRevokeCommand(), teamSponsorCommand())
 	return cmd

@@ -18,7 +18,7 @@ func timeCommand() *cobra.Command {
 		Use:   "confirm",
 		Short: "Confirm that the sequencers' clocks are right, so that the log's time may jump forward to theirs",
 		Long: "Confirm that the sequencers' clocks are right, so that the log's time may jump forward to theirs.\n" +
-			"The log waits for this after all machines were off for over an hour, or for any time if no sequencer's\n" +
+			"The log waits for this after all machines were off for over an hour, or for over 5 s if no sequencer's\n" +
 			"clock is synchronised. It also needs this after their clocks were set forward. Check this machine's clock\n" +
 			"first: theirs must agree with it within a minute, and block.timestamp can never be taken back.\n" +
 			"If their clocks have just been set, this takes up to 30 s.",
