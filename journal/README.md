@@ -185,6 +185,7 @@ Unless its page says otherwise, each of bugs 1 to 77 was found by a reviewer who
 - [One harness](one-harness.md) in place of three, and where each check went.
 - [A five-minute check, and CI in fifteen](quick-checks.md) † In part: tests no longer share cores.
 - [Cores of their own](cores-of-their-own.md) for tests on real processes, and [every full run of CI](full-runs.md) since.
+- [The first fixes of version 5, measured](first-fixes-of-version-5.md): their cost, and all scenarios.
 - [CI on eight cores](ci-on-eight-cores.md), and why the judge missed a host with an old disk.
 - [Planted bugs without a race](planted-bugs.md)
 - [The simulation](simulation.md)

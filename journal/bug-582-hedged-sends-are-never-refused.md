@@ -73,3 +73,4 @@ None for a transaction that is not refused. A copy that another gateway would ha
 | The pools' refusals | 17,717 and 32,336 | 5,039 and 3,995 |
 
 I ran `surge` and `overload` once each on 8 cores with a load average of 70 to 220. Their floods did not drain in time, the gateways lacked cores even for signatures, and I stopped both before their verdicts. That shows nothing either way.
+On four quiet cores each, both then passed unchanged with `-strict`, with seeds 1 and 60110.

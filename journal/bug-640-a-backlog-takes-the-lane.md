@@ -44,7 +44,7 @@ One run of the finder's script, at 13,000 tx/s:
 | After the step in the load, before the pause | 11,513 | 3,801 | 87% | p50 421 ms, with 34% of the machine idle |
 | From 5 s after the pause | 15,440 | 6,369 | 71% | in flight fell from 105,086 to 62,422 |
 
-The script could give no verdict, since the load was not carried before the pause.
+The script could give no verdict, since the load was not carried before the pause. At 9,000 and 11,000 tx/s [it passes](first-fixes-of-version-5.md#backlogs).
 In the first row only a third of the calls are offered, about as on time, and yet each takes the loop twice as long as in the second. So the number of offers is not what fills the lane there. That is not traced: it needs a profile of the lane in those seconds.
 
 ## What stays

@@ -21,7 +21,7 @@ Only `weft_getAttempts` needs claims, and now counts them all before it waits. T
 
 After the fixes the saved traces held 275 MiB, which is the client's share, and the deep calls had 56 MiB of stacks.
 
-**Cost.** A goroutine for each run of a call. That was not timed.
+**Cost.** A goroutine for each run of a call. At 10,000 calls a second [it does not show](first-fixes-of-version-5.md).
 
 **Not mended.** A script whose run waits for state counts as 80 MiB, but its process may have 256 MiB, for up to 5 s. About five can wait at once.
 

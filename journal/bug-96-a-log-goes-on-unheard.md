@@ -143,7 +143,7 @@ Containers without a shared `/dev/shm` pay it at each restart of most sequencers
 
 **Tests.** `TestANodeWithAnOldDiskEndsNoWaitForTheOthers` has its first case back, and its later one is `TestNodesWithOldDisksEndNoWaitForHistory`. `TestALogThatHasGoneBackWithAllButAnAbsentGroupIsNotContinued` has lost its mark, and has a twin for an empty group.
 The four cases that left `TestAPowerLossOfUnderAnHourNeedsNoPerson` are in `TestAfterAPowerLossTheLogAsksWhileAWholeKindIsMissing`, which demands the question, the true time after one answer, and no person once one node of the kind is back.
-Likewise the group that stays off went from `blackouts` to `doubtful-blackouts`. On a machine with a load of about 100, the first passed, and the second broke only L5, by waits of up to 5.4 s after its last fault.
+Likewise the group that stays off went from `blackouts` to `doubtful-blackouts`. On a machine with a load of about 100, the first passed, and the second broke only L5, by waits of up to 5.4 s after its last fault. On four quiet cores it passed with `-strict`, with seeds 1 and 60110.
 Tests that restarted without a kind only in passing now answer, or keep a second replica up.
 The rigs of other packages, in which every start of a sequencer is like a reboot, answer after 2 s, as they do for a lone sequencer.
 Whether a node is known yet is a race in its first second. So those tests were also run with the sequencers looking every 30 ms.

@@ -1,5 +1,32 @@
 # Full runs of CI
 
+## Since the tests were divided
+
+[`.ci/run` has 8 cores, and the large tests 32](ci-on-eight-cores.md). The large machines are virtual, and lose time to their neighbours. Times are seconds.
+
+| Commit | What ran | Cores | Stolen | `go test` | Race detector | In all | Verdict |
+|---|---|---|---|---|---|---|---|
+| Just before `9fb53edc` | The large tests, with `go test` beside them | 32 | About 40% | 1,035 | 952 | Stopped at 1,900 | Two stages failed. No slow test had, of 156 |
+| `bb3a3ea5` | All but the tests that need npm or Chromium | 32 | Under 2% | 451 | 637 | About 1,400 | Failed: 474 passed, 3 failed, 12 skipped, and three stages |
+| `0c69f268` | `scripts/large.sh` | 32 | Under 1% | | 308 | 997 | **Passed:** 237 passed, 9 skipped |
+| `0c69f268` | `.ci/run`, on a fresh clone, with nothing beside it | 8 | Not noted | 571 | | 2,073 | **Passed:** 262 passed, 3 skipped |
+
+Every skip is a marked test that failed as expected.
+
+| Failure | Cause |
+|---|---|
+| `TestGoSetsNoLimit…` | [A race of the test's own](ci-on-eight-cores.md#another-failure-by-chance) |
+| `TestEachReleasesTransactionsAreFoundByAddress` | It demanded that a search without an index fails, and the fourth release's sample has one. The fix of bug 613 made such searches answer |
+| The lint, and `TestLinksInDocumentsLeadToFiles` | A file that was not formatted, and a link to a page that was not yet written |
+| `TestConditionsAreEnforcedOrRefused` | Its fake lacked the latched send of bug 549 |
+| `TestConfirmingTheTimeSaysWhatHasKeptItWaiting` | Since bug 96, the rig answers the very question that the test asks |
+| `TestARecoveryKeepsTheUpgradeOfAnIdleNetwork` | A real fault of bug 704's fix: a backup was marked with its log's rules, but the versions of backups that a binary knows did not rise with those. They now do |
+| `TestFaultsAsTheSecondReleaseIsLeft` | It killed a host before that had noted the log, so since bug 96 the log rightly waited for it too. The test now waits for the note |
+| `TestHandshakesDoNotHoldUpOtherClients` | [The flood starved the test's own bystander](ci-on-eight-cores.md#why-the-bystander-of-a-flood-of-handshakes-waited) |
+| `TestANewHostWhoseCopyDoesNotFitMakesNoGroupFull`, between those runs | Bug 740, where the fixes of 626 and 632 met |
+
+## Before that
+
 Every full run of `.ci/run` since tests got [cores of their own](cores-of-their-own.md), on 32 cores, whether it passed or not. [Earlier runs](chance-failures.md#full-runs-of-cirun-since) took 19 to 43 minutes.
 
 The times are seconds, as `.ci/run` prints them. The set-up installs, checks the generated files, and builds the slow tests. Then the four other stages begin together.

@@ -60,7 +60,7 @@ By reading, it waits a round of 600 ms for each slow host that still tells of re
 
 | Test | Now |
 |---|---|
-| `TestHandshakesDoNotHoldUpOtherClients` | **Not traced.** It now prints the slowest call's timeline, and whether and when that call had its connection. If the timeline is short, the time went before the pool or in the test, whose bystander shares a process with 12,000 goroutines that wake together. The signing of the bystander's transaction is no longer timed. The load and the limit are the same. One run of its control, on crowded cores, had a wait of 881 ms with 29 in the timeline |
+| `TestHandshakesDoNotHoldUpOtherClients` | It now prints the slowest call's timeline, and no longer times the signing of the bystander's transaction. That [traced it](ci-on-eight-cores.md#why-the-bystander-of-a-flood-of-handshakes-waited): the time went in the test, whose flood now has a process of its own |
 | `TestAHostWaitsForReplicasThatAreBehindBeforeItAnswers` | **Traced, by reading: the test was wrong.** See below |
 | `TestOldNoncesDoNotStopTheSequencers`, `TestWrongPredictionsAreHarmless` | **Open.** They fell behind on crowded cores. To tell whether the fixes of backlogs help takes the same crowding, with both builds |
 | `storm`, `pairs`, `shared-lanes`, `sick`, with calls still open | **Open.** No record was kept |
